@@ -34,7 +34,7 @@ linters:
         chainstate:
           files: ["${base-path}/chainstate/**", "!$test"]
           list-mode: strict
-          allow: [cmp$, crypto/sha256, encoding/binary, encoding/json, errors, fmt, maps, math/big, slices, strings, time,
+          allow: [cmp$, crypto/ed25519, crypto/sha256, encoding/binary, encoding/json, errors, fmt, maps, math/big, slices, strings, time,
             github.com/tuvara-chain/tuvara/beacon, github.com/tuvara-chain/tuvara/chain$, github.com/tuvara-chain/tuvara/verifier]
         checkers:
           files:

@@ -86,6 +86,7 @@ func TestRepliesMatchTheOpenAPIFile(t *testing.T) {
 	bodies := map[string]string{
 		"PUT /v1/epochs/{epoch}":       encodeJSON(t, announcement),
 		"POST /v1/epochs/{epoch}/sign": `{"message":"00ff"}`,
+		"POST /v1/node/sign":           `{"message":"00ff"}`,
 		"PUT /v1/validators":           encodeJSON(t, chain.Registry{Height: 1, Validators: network.File.Validators}),
 		"PATCH /v1/validators":         `{"height":2,"previous_height":1,"add":[],"remove":[]}`,
 		"PUT /v1/node/addresses":       `{"addresses":["` + node.ListenAddress() + `"]}`,

@@ -41,9 +41,15 @@ type TranscriptReply struct {
 	Messages []SignedMessage `json:"messages"`
 }
 
-// SignRequest is the body of POST /v1/epochs/{epoch}/sign.
+// SignRequest is the body of POST /v1/epochs/{epoch}/sign and of POST /v1/node/sign.
 type SignRequest struct {
 	Message HexBytes `json:"message"`
+}
+
+// StatementReply is the reply to POST /v1/node/sign.
+type StatementReply struct {
+	ID        chain.ValidatorID `json:"id"`
+	Signature chain.Signature   `json:"signature"`
 }
 
 // SignReply is the reply to POST /v1/epochs/{epoch}/sign.

@@ -176,6 +176,12 @@ func (c *Client) PutAddresses(ctx context.Context, addresses []string) (AddressR
 		func(reply AddressRecord) bool { return len(reply.Addresses) > 0 })
 }
 
+// SignStatement returns the signature of the node's identity key on chain.StatementSigningBytes of message.
+func (c *Client) SignStatement(ctx context.Context, message []byte) (StatementReply, error) {
+	return sendJSON(ctx, c, http.MethodPost, "/v1/node/sign", SignRequest{Message: message},
+		func(reply StatementReply) bool { return reply.Signature != chain.Signature{} })
+}
+
 // GetPeers returns the node's open mesh and gossip connections.
 func (c *Client) GetPeers(ctx context.Context) ([]Peer, error) {
 	reply, err := getJSON[PeersReply](ctx, c, "/v1/peers")

@@ -348,6 +348,33 @@ paths:
         "413": {$ref: "#/components/responses/TooLarge"}
         "422": {$ref: "#/components/responses/Invalid"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/node/sign:
+    post:
+      operationId: signStatement
+      summary: Sign a message with this node's identity key
+      description: Signs `"tuvara/statement/v1" || 0x00 || u32(length of chain_id) || chain_id || SHA-256(message)`.
+      security: [{token: []}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [message], properties: {message: {$ref: "#/components/schemas/Bytes"}}}
+      responses:
+        "200":
+          description: The signature.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [id, signature]
+                properties:
+                  id: {$ref: "#/components/schemas/ValidatorID"}
+                  signature: {$ref: "#/components/schemas/Signature"}
+        "400": {$ref: "#/components/responses/Malformed"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/node/checks:
     get:
       operationId: runChecks

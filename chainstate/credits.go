@@ -108,6 +108,28 @@ func (m *Machine) ProveShares(operator string, proof ShareProof) error {
 	})
 }
 
+// IncludeShareProof is [Machine.ProveShares] for the member that has proof.ShareIndex, whose operator it returns. Anyone may
+// supply the proof. The check ends at the first invalid signature, so only a member can cause more than one pairing.
+func (m *Machine) IncludeShareProof(proof ShareProof) (operator string, err error) {
+	status, err := m.GetStatus()
+	if err != nil {
+		return "", err
+	}
+	if _, err := status.GetOpenChallenge(proof); err != nil {
+		return "", err
+	}
+	committee, err := m.GetCommittee(proof.Epoch)
+	if err != nil {
+		return "", err
+	}
+	position := slices.Index(committee.ListShareIndexes()[:len(committee.Members)], proof.ShareIndex)
+	if position < 0 {
+		return "", fmt.Errorf("share index is %d, expected a member's first in epoch %d", proof.ShareIndex, proof.Epoch)
+	}
+	operator = committee.Members[position].Operator
+	return operator, m.ProveShares(operator, proof)
+}
+
 func (c *Committee) verifyShareProof(operator string, challenge *Challenge, proof ShareProof) error {
 	shareIndexes := c.ListShareIndexes()
 	position := slices.IndexFunc(c.Members, func(member Member) bool { return member.Operator == operator })

@@ -27,9 +27,9 @@ const (
 	MaxProposalRoundCount = 32
 
 	// fetchRetryInterval is short against a block, because a request for a round can arrive before its release.
-	fetchRetryInterval = 25 * time.Millisecond
-	proofRetryInterval = time.Second
-	requestTimeout     = 5 * time.Second
+	fetchRetryInterval   = 25 * time.Millisecond
+	signingRetryInterval = time.Second
+	requestTimeout       = 5 * time.Second
 	// overdueRequestTimeout exceeds the 10 s for which a node waits for a released round before it answers 503.
 	overdueRequestTimeout = 20 * time.Second
 )
@@ -52,6 +52,8 @@ type Proposal struct {
 	Certificate []byte
 	// Timeouts are for chainstate.Machine.VoteForTimeout. The chain authenticates them as this validator's.
 	Timeouts []chainstate.Timeout
+	// Votes replaces Timeouts on a chain that cannot. It has those that the node has signed, for chainstate.Machine.IncludeVote.
+	Votes []chainstate.SignedVote
 }
 
 // Driver makes every call to the Tuvara node. It is safe for concurrent use.
@@ -69,6 +71,7 @@ type Driver struct {
 	// overdueRound is due on the node but missing there, by its last answer.
 	overdueRound chainstate.RoundID
 	decision     decision
+	votes        map[chainstate.TimeoutKind]chainstate.SignedVote
 }
 
 // New makes no call before Run.
@@ -79,6 +82,7 @@ func New(config Config) *Driver {
 	return &Driver{
 		config: config, reconciler: reconciler,
 		stateChanged: make(chan struct{}), rounds: map[chainstate.RoundID]beacon.Signature{},
+		votes: map[chainstate.TimeoutKind]chainstate.SignedVote{},
 	}
 }
 
@@ -127,6 +131,11 @@ func (d *Driver) GetProposal() (proposal Proposal) {
 	if timeout, err := d.state.GetTimeout(chainstate.ValueTimeout); err == nil && len(missing) > 0 && missing[0] == d.overdueRound {
 		proposal.Timeouts = append(proposal.Timeouts, timeout)
 	}
+	for _, timeout := range proposal.Timeouts {
+		if vote := d.votes[timeout.Kind]; vote.Timeout == timeout {
+			proposal.Votes = append(proposal.Votes, vote)
+		}
+	}
 	return proposal
 }
 
@@ -140,7 +149,8 @@ func (d *Driver) Run(ctx context.Context, submitProof func(chainstate.ShareProof
 	group.Go(func() { d.followState(ctx, fetchRetryInterval, sender.sendState) })
 	group.Go(func() { d.followState(ctx, fetchRetryInterval, d.fetchRounds) })
 	group.Go(func() { d.followState(ctx, fetchRetryInterval, d.fetchDecision) })
-	group.Go(func() { d.followState(ctx, proofRetryInterval, prover.proveShares) })
+	group.Go(func() { d.followState(ctx, signingRetryInterval, d.signVotes) })
+	group.Go(func() { d.followState(ctx, signingRetryInterval, prover.proveShares) })
 	group.Wait()
 }
 

@@ -184,6 +184,26 @@ func TestProposerVotesForLossOnlyIfTheOldestRoundIsDueButMissing(t *testing.T) {
 	})
 }
 
+func TestSignedVoteLeavesTheDriverOnlyIfItsSidecarHasTimedOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := startNode(t)
+		timeout := chainstate.Timeout{Kind: chainstate.CeremonyTimeout, Subject: 1}
+		vote := chaintest.SignVote(1, timeout)
+		serveJSON(node, "POST /v1/node/sign", func(request *http.Request) api.StatementReply {
+			var body api.SignRequest
+			if _ = json.NewDecoder(request.Body).Decode(&body); string(body.Message) != string(timeout.EncodeMessage()) {
+				t.Errorf("the message is %q, expected that of %+v", body.Message, timeout)
+			}
+			return api.StatementReply{ID: vote.Voter, Signature: vote.Signature}
+		})
+		node.AdvanceToTimeout(chainstate.CeremonyTimeout)
+		node.expectProposal(Proposal{})
+		view := api.Epoch{State: api.StateTimedOut, CeremonyID: node.ReadCommittee().Announcement.CeremonyID(chaintest.ChainID)}
+		serveJSON(node, "/v1/epochs/{epoch}", func(*http.Request) api.Epoch { return view })
+		node.expectProposal(Proposal{Timeouts: []chainstate.Timeout{timeout}, Votes: []chainstate.SignedVote{vote}})
+	})
+}
+
 func TestMemberAnswersEachChallenge(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		node := startNode(t)

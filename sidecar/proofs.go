@@ -3,6 +3,7 @@ package sidecar
 import (
 	"context"
 
+	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chainstate"
 )
 
@@ -25,7 +26,11 @@ func (p *shareProver) proveShares(ctx context.Context, state *finalState) error 
 		return errCatchingUp
 	}
 	if p.proof.Epoch != epoch.Number || p.proof.ChallengeHeight != epoch.Challenge.Height {
-		proof, err := p.signProof(ctx, epoch, state.committees[epoch.Number])
+		client, err := p.driver.newClient()
+		if err != nil {
+			return err
+		}
+		proof, err := SignShareProof(ctx, client, epoch, state.committees[epoch.Number])
 		if err != nil {
 			return err
 		}
@@ -37,15 +42,12 @@ func (p *shareProver) proveShares(ctx context.Context, state *finalState) error 
 	return nil
 }
 
-// signProof asks the node for its ID each time, because a key replacement changes it.
-func (p *shareProver) signProof(ctx context.Context, epoch *chainstate.Epoch, committee *chainstate.Committee) (chainstate.ShareProof, error) {
+// SignShareProof has the node answer the challenge of epoch, which must have one. The result has no signatures if the node
+// is no member. It asks for the node's ID each time, because a key replacement changes it.
+func SignShareProof(ctx context.Context, client *api.Client, epoch *chainstate.Epoch, committee *chainstate.Committee) (chainstate.ShareProof, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	proof := chainstate.ShareProof{Epoch: epoch.Number, ChallengeHeight: epoch.Challenge.Height}
-	client, err := p.driver.newClient()
-	if err != nil {
-		return proof, err
-	}
 	status, err := client.GetStatus(ctx)
 	if err != nil {
 		return proof, err

@@ -40,6 +40,13 @@ func SignRegistration(t testing.TB, keyIndex int, operator string) []byte {
 	return registration
 }
 
+// SignVote is POST /v1/node/sign for a timeout.
+func SignVote(keyIndex int, timeout chainstate.Timeout) chainstate.SignedVote {
+	key := DeriveKey(keyIndex)
+	signature := ed25519.Sign(key.Identity(), chain.StatementSigningBytes(ChainID, timeout.EncodeMessage()))
+	return chainstate.SignedVote{Timeout: timeout, Voter: key.Validator().ID, Signature: chain.Signature(signature)}
+}
+
 // DeriveShare is a share of an epoch with threshold 2. Share index 0 gives the group's secret at any threshold.
 func DeriveShare(epoch uint64, shareIndex int) dkg.Share {
 	return evaluatePolynomial(epoch, 2, shareIndex)

@@ -105,6 +105,14 @@ func (h handlers) signMessage(request *http.Request, epoch uint64) (api.SignRepl
 	return reply, nil
 }
 
+func (h handlers) signStatement(request *http.Request) (api.StatementReply, error) {
+	message, err := parseSignMessage(request, maxSignBodySize)
+	if err != nil {
+		return api.StatementReply{}, err
+	}
+	return h.node.SignStatement(message), nil
+}
+
 func (h handlers) getLatestRound(request *http.Request) (api.Round, error) {
 	return h.node.GetLatestRound(request.Context())
 }

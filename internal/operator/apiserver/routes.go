@@ -29,6 +29,7 @@ type Node interface {
 	GetEvidence(epoch uint64) ([]api.Evidence, error)
 	GetTranscript(epoch uint64) ([]api.SignedMessage, error)
 	SignShares(epoch uint64, message []byte) ([]beacon.Partial, error)
+	SignStatement(message []byte) api.StatementReply
 	GetLatestRound(ctx context.Context) (api.Round, error)
 	GetBeaconHealth(epoch uint64) (api.BeaconHealth, error)
 	GetBeaconInfo(epoch uint64) (api.BeaconInfo, error)
@@ -89,6 +90,7 @@ func ListRoutes(config Config) []Route {
 		{http.MethodGet, "/v1/addresses", limitMemory(serveJSON(h.getAddresses))},
 		{http.MethodGet, "/v1/addresses/{id}", serveJSON(h.getAddress)},
 		{http.MethodPut, "/v1/node/addresses", serveJSON(h.putAddresses)},
+		{http.MethodPost, "/v1/node/sign", serveJSON(h.signStatement)},
 		{http.MethodGet, "/v1/node/checks", serveJSON(h.runChecks)},
 		{http.MethodGet, "/v1/peers", limitMemory(serveJSON(h.getPeers))},
 		{http.MethodGet, "/v1/status", shareReply(serveValue(h.node.GetStatus))},
