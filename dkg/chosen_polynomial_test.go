@@ -108,7 +108,7 @@ func TestChosenPolynomialsGetExactVerdictsAndSums(t *testing.T) {
 				t.Fatalf("dealing %d gives %d shares and the complaint %x, with cheaters %v", position+1, len(verdict.Shares), verdict.Complaint, cheaters)
 			}
 			if verdict.Shares == nil {
-				require.NoError(t, parts[position].VerifyComplaint(verdict.Complaint))
+				require.NoError(t, session.VerifyComplaint(position+1, parts[position].Abridge(), recipient, verdict.Complaint))
 			}
 		}
 		sum, err := session.AggregateParts(parts)

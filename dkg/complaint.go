@@ -13,8 +13,16 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/dkg/proof"
 )
 
-// MaxComplaintSize is the size in bytes of the largest valid complaint, for any weight.
+// MaxComplaintSize is the size in bytes of the largest valid complaint of protocol versions 1 and 2.
 const MaxComplaintSize = layout.ShareComplaintSize
+
+// ComplaintSize returns the size in bytes of complainer's largest valid complaint. It panics if complainer is out of range.
+func (s *Session) ComplaintSize(complainer int) int {
+	if s.format == unweightedFormat {
+		return MaxComplaintSize
+	}
+	return layout.ShareComplaintSize + s.OpeningSize(complainer)
+}
 
 // newMalformedComplaint publishes no Diffie-Hellman value: without a valid proof the ephemeral key may be another dealer's.
 func newMalformedComplaint() []byte { return []byte{layout.KindMalformedDealing} }
@@ -23,7 +31,11 @@ func newMalformedComplaint() []byte { return []byte{layout.KindMalformedDealing}
 func (p *Part) newShareComplaint(encryptionSecret *EncryptionSecret, ephemeralKey bls.G1Affine, sharedPoint [48]byte) []byte {
 	revealedPoint, _ := curve.DecodeSubgroupPoint(sharedPoint) // It is a multiple of a subgroup point.
 	statement := p.newComplaintStatement(encryptionSecret.publicKey, ephemeralKey, revealedPoint)
-	return layout.EncodeShareComplaint(sharedPoint, statement.Prove(encryptionSecret.scalar))
+	complaint := layout.EncodeShareComplaint(sharedPoint, statement.Prove(encryptionSecret.scalar))
+	if p.session.format == weightedFormat {
+		complaint = append(complaint, p.Opening()...)
+	}
+	return complaint
 }
 
 func (p *Part) newComplaintStatement(encryptionKey, ephemeralKey, sharedPoint bls.G1Affine) proof.Statement {
@@ -31,32 +43,57 @@ func (p *Part) newComplaintStatement(encryptionKey, ephemeralKey, sharedPoint bl
 	return proof.NewEqualityStatement(p.session.domains.complaintProof, context, encryptionKey, ephemeralKey, sharedPoint)
 }
 
-// VerifyComplaint is [Part.VerifyComplaint] for a whole, encoded dealing.
+// VerifyComplaint returns nil if complaint proves that the dealing is faulty. It needs no secret. Nothing else may disqualify
+// a dealer. In protocol version 3 the dealing may be the result of [Part.Abridge], which gives the same verdict: a complaint
+// carries the ciphertexts that it is about.
 func (s *Session) VerifyComplaint(dealer int, dealing []byte, complainer int, complaint []byte) error {
 	if err := s.checkMembers(dealer, complainer); err != nil {
 		return err
 	}
-	parsed, err := s.ParseDealing(dealer, dealing)
-	switch {
-	case err == nil:
-		return parsed.ExtractPart(complainer).VerifyComplaint(complaint)
-	case s.format == unweightedFormat && bytes.Equal(complaint, newMalformedComplaint()):
-		return nil
+	verify := s.verifyComplaintWithOpening
+	if s.format == unweightedFormat {
+		verify = s.verifyComplaintWithoutOpening
 	}
-	return fmt.Errorf("complaint of member %d against member %d: %w", complainer, dealer, err)
+	if err := verify(dealer, dealing, complainer, complaint); err != nil {
+		return fmt.Errorf("complaint of member %d against member %d: %w", complainer, dealer, err)
+	}
+	return nil
 }
 
-// VerifyComplaint returns nil if complaint, from the part's recipient, proves that the dealing is faulty. It needs no
-// secret. Nothing else may disqualify a dealer.
-func (p *Part) VerifyComplaint(complaint []byte) error {
-	if bytes.Equal(complaint, newMalformedComplaint()) {
-		if _, err := p.session.checkHeader(p.dealer, p.header, curve.NewPolynomial(p.session.threshold)); err == nil {
-			return fmt.Errorf("complaint of member %d: dealing from member %d is well-formed", p.recipient, p.dealer)
-		}
+func (s *Session) verifyComplaintWithoutOpening(dealer int, dealing []byte, complainer int, complaint []byte) error {
+	parsed, err := s.ParseDealing(dealer, dealing)
+	switch isMalformedKind := bytes.Equal(complaint, newMalformedComplaint()); {
+	case err != nil && isMalformedKind:
 		return nil
+	case err != nil:
+		return err
+	case isMalformedKind:
+		return s.verifyMalformedComplaint(dealer, dealing[:s.HeaderSize()])
 	}
-	if err := p.verifyShareComplaint(complaint); err != nil {
-		return fmt.Errorf("complaint of member %d against member %d: %w", p.recipient, p.dealer, err)
+	return parsed.ExtractPart(complainer).verifyShareComplaint(complaint)
+}
+
+func (s *Session) verifyComplaintWithOpening(dealer int, dealing []byte, complainer int, complaint []byte) error {
+	header, root, err := s.splitRoot(dealing)
+	if err != nil {
+		return err
+	}
+	if bytes.Equal(complaint, newMalformedComplaint()) {
+		return s.verifyMalformedComplaint(dealer, header)
+	}
+	if expected := s.ComplaintSize(complainer); len(complaint) != expected {
+		return fmt.Errorf("complaint has %d bytes, expected %d", len(complaint), expected)
+	}
+	part, err := s.ParsePart(dealer, s.computeDigest(dealer, header, root), complainer, header, complaint[layout.ShareComplaintSize:])
+	if err != nil {
+		return err
+	}
+	return part.verifyShareComplaint(complaint[:layout.ShareComplaintSize])
+}
+
+func (s *Session) verifyMalformedComplaint(dealer int, header []byte) error {
+	if _, err := s.checkHeader(dealer, header, curve.NewPolynomial(s.threshold)); err == nil {
+		return errors.New("the dealing is well-formed")
 	}
 	return nil
 }

@@ -22,20 +22,17 @@ type Dealing struct {
 	session *Session
 	dealer  int
 	encoded []byte
-	// tree and digest are set in protocol version 3 only.
-	tree   *merkle.Tree
-	digest Digest
 }
 
-// Part is what one recipient needs of a dealing: the header and its own ciphertexts. That also suffices to judge this
-// recipient's complaint. Its contents are unchecked.
+// Part is what one recipient needs of a dealing: the header and its own ciphertexts. In protocol version 3, any part also
+// suffices to judge every complaint. Its contents are unchecked.
 type Part struct {
 	session           *Session
 	dealer, recipient int
 	header            []byte
 	ciphertexts       []byte
-	opening           []byte
-	digest            Digest
+	// A parsed part has opening, and an extracted one allCiphertexts.
+	opening, allCiphertexts []byte
 }
 
 // ParseDealing checks the size of the result of [Session.Deal]. The dealing and its parts retain encoded, which the
@@ -48,37 +45,51 @@ func (s *Session) ParseDealing(dealer int, encoded []byte) (*Dealing, error) {
 	if err := s.checkMembers(dealer); err != nil {
 		return nil, err
 	}
-	fields, err := layout.SplitDealing(encoded, s.threshold, s.shareCount)
-	if err != nil {
+	if _, err := layout.SplitDealing(encoded, s.threshold, s.shareCount); err != nil {
 		return nil, err
 	}
-	dealing := &Dealing{session: s, dealer: dealer, encoded: encoded}
-	if s.format == weightedFormat {
-		dealing.tree = merkle.NewTree(fields.Ciphertexts)
-		dealing.digest = s.computeDigest(dealer, encoded[:s.HeaderSize()], dealing.tree.GetRoot())
-	}
-	return dealing, nil
+	return &Dealing{session: s, dealer: dealer, encoded: encoded}, nil
 }
 
-// Digest returns the value that the dealer signs. It panics in protocol versions 1 and 2, which sign the dealing's bytes.
+// Digest computes the value that the dealer signs. It panics in protocol versions 1 and 2, which sign the dealing's bytes.
 func (d *Dealing) Digest() Digest {
-	d.session.requireDigests()
-	return d.digest
+	s := d.session
+	s.requireDigests()
+	return s.computeDigest(d.dealer, d.encoded[:s.HeaderSize()], merkle.ComputeRoot(d.encoded[s.HeaderSize():]))
 }
 
-// ExtractPart returns the part for recipient. It panics if recipient is out of range.
+// ExtractPart returns the part for recipient, without hashing or copying. It panics if recipient is out of range.
 func (d *Dealing) ExtractPart(recipient int) *Part {
 	s := d.session
-	shares, headerSize := s.getCiphertextRange(recipient), s.HeaderSize()
-	part := &Part{
-		session: s, dealer: d.dealer, recipient: recipient, digest: d.digest,
-		header:      d.encoded[:headerSize:headerSize],
-		ciphertexts: d.encoded[headerSize+shares.Start*curve.ScalarSize : headerSize+shares.End*curve.ScalarSize],
+	header, allCiphertexts := slices.Clip(d.encoded[:s.HeaderSize()]), d.encoded[s.HeaderSize():]
+	return &Part{
+		session: s, dealer: d.dealer, recipient: recipient,
+		header: header, ciphertexts: s.getCiphertextRange(recipient).SelectItems(allCiphertexts), allCiphertexts: allCiphertexts,
 	}
-	if d.tree != nil {
-		part.opening = d.tree.Open(shares)
+}
+
+// ComputeDigest returns the digest of a whole dealing of protocol version 3, or of the result of [Part.Abridge].
+func (s *Session) ComputeDigest(dealer int, dealing []byte) (Digest, error) {
+	if err := errors.Join(s.checkHasDigests(), s.checkMembers(dealer)); err != nil {
+		return Digest{}, err
 	}
-	return part
+	header, root, err := s.splitRoot(dealing)
+	if err != nil {
+		return Digest{}, err
+	}
+	return s.computeDigest(dealer, header, root), nil
+}
+
+// splitRoot returns the header, and the root of the ciphertexts, of a whole or an abridged dealing.
+func (s *Session) splitRoot(dealing []byte) (header []byte, root merkle.Hash, err error) {
+	switch headerSize := s.HeaderSize(); len(dealing) {
+	case s.DealingSize():
+		return dealing[:headerSize], merkle.ComputeRoot(dealing[headerSize:]), nil
+	case headerSize + len(root):
+		return dealing[:headerSize], merkle.Hash(dealing[headerSize:]), nil
+	default:
+		return nil, root, fmt.Errorf("dealing has %d bytes, expected %d, or %d if it is abridged", len(dealing), s.DealingSize(), headerSize+len(root))
+	}
 }
 
 // ParsePart checks that header and opening are recipient's part of the dealing with the given digest, for which the caller
@@ -98,9 +109,7 @@ func (s *Session) ParsePart(dealer int, digest Digest, recipient int, header, op
 	if s.computeDigest(dealer, header, root) != digest {
 		return nil, fmt.Errorf("part from dealer %d for member %d does not match digest %x", dealer, recipient, digest)
 	}
-	return &Part{
-		session: s, dealer: dealer, recipient: recipient, digest: digest, header: header, ciphertexts: ciphertexts, opening: opening,
-	}, nil
+	return &Part{session: s, dealer: dealer, recipient: recipient, header: header, ciphertexts: ciphertexts, opening: opening}, nil
 }
 
 // OpeningSize returns the size in bytes of recipient's [Part.Opening]. It panics if recipient is out of range.
@@ -114,24 +123,40 @@ func (p *Part) Dealer() int { return p.dealer }
 // Recipient returns the position of the member whose ciphertexts the part holds.
 func (p *Part) Recipient() int { return p.recipient }
 
-// Digest returns the digest of the whole dealing. It panics in protocol versions 1 and 2.
-func (p *Part) Digest() Digest {
-	p.session.requireDigests()
-	return p.digest
+// Digest computes the digest of the whole dealing. It panics in protocol versions 1 and 2.
+func (p *Part) Digest() Digest { return p.session.computeDigest(p.dealer, p.header, p.computeRoot()) }
+
+// Abridge returns the header, followed by the root of the ciphertexts. That is the same for all parts, and stands for the
+// dealing in [Session.VerifyComplaint] and in evidence. It panics in protocol versions 1 and 2.
+func (p *Part) Abridge() []byte {
+	if p.session.shareCount == 1 {
+		// The two forms have one size, which means the whole dealing.
+		return slices.Concat(p.header, p.Opening())
+	}
+	root := p.computeRoot()
+	return slices.Concat(p.header, root[:])
+}
+
+func (p *Part) computeRoot() merkle.Hash {
+	_, root, _ := merkle.ParseOpening(p.session.shareCount, p.session.getCiphertextRange(p.recipient), p.Opening()) // Its size is right.
+	return root
 }
 
 // Header returns the bytes that all parts of the dealing have in common. The caller must not modify them.
 func (p *Part) Header() []byte { return p.header }
 
-// Opening returns the recipient's ciphertexts with their Merkle proof. A complaint that is sent with it can be judged by
-// everyone who has the header. The caller must not modify it. It panics in protocol versions 1 and 2.
+// Opening returns the recipient's ciphertexts with their Merkle proof. The caller must not modify it. It panics in protocol
+// versions 1 and 2.
 func (p *Part) Opening() []byte {
 	p.session.requireDigests()
-	return p.opening
+	if p.opening != nil {
+		return p.opening
+	}
+	return merkle.Open(p.allCiphertexts, p.session.getCiphertextRange(p.recipient))
 }
 
 // PackHeader returns the header in a form for slow links, which is up to a third smaller. It returns the header itself if
-// that has no such form, which only a faulty dealer causes. Packing costs more than unpacking, so keep the result.
+// that has no such form, which only a faulty dealer causes.
 func (p *Part) PackHeader() []byte {
 	offset := layout.DealingSize(0, 0)
 	packed := slices.Concat(p.header[:offset], curve.PackPoints(p.header[offset:]))

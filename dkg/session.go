@@ -6,7 +6,7 @@
 // share indexes also start at 1. In protocol versions 1 and 2 every weight is 1, so the two numbers are equal.
 //
 // A member calls [Session.Deal], gets its [Part] of each dealing, and checks them with [Session.VerifyParts]. Others judge
-// its complaints with [Part.VerifyComplaint], and reveal their shares for [Part.RecoverShares]. The result is
+// its complaints with [Session.VerifyComplaint], and reveal their shares for [Part.RecoverShares]. The result is
 // [Session.AggregateParts] and [SumWeightedShares] of the qualified dealings.
 //
 // Invariants: all types are safe for concurrent use; one share equation decides verification, complaints and recovery, so

@@ -20,7 +20,7 @@ const minCombinedCount = 8
 type Verdict struct {
 	// Shares holds the recipient's shares of the dealing in share index order. Each one matches the commitments.
 	Shares []Share
-	// Complaint is deterministic, and [Part.VerifyComplaint] accepts it. It makes the recipient's shares of this one
+	// Complaint is deterministic, and [Session.VerifyComplaint] accepts it. It makes the recipient's shares of this one
 	// dealing public.
 	Complaint []byte
 }
@@ -29,7 +29,7 @@ type Verdict struct {
 // parts, so it stays true whichever dealers qualify. It fails only on a caller's mistake, or if the recipient's registered
 // key is not that of encryptionSecret.
 //
-// The dealer's signature must cover every part, its ciphertexts included. A complaint depends only on the header, so one
+// The dealer's signature must cover every part, its ciphertexts included. A complaint's Diffie-Hellman value depends only on the header, so one
 // about ciphertexts that someone else has altered would reveal the recipient's shares of an honest dealing.
 //
 // Pass the parts that have accumulated, about 100 or more where possible: the commitments of a batch are checked in one

@@ -161,23 +161,29 @@ func TestComplaintAboutAnyOneShareIsProvenFromTheOpening(t *testing.T) {
 	committee := getWeightedCommittee()
 	session, honest := committee.Session, committee.Dealings[dealer-1]
 	firstIndex, weight := session.ShareRange(victim)
+	listForms := func(dealing []byte) [][]byte {
+		return [][]byte{dealing, dkgtest.ExtractPart(session, dealer, dealing, judge).Abridge()}
+	}
 	for index := firstIndex; index < firstIndex+weight; index++ {
 		dealing := dkgtest.CorruptShares(session, honest, index)
 		complaint := dkgtest.VerifyDealing(session, dealer, dealing, victim, committee.Secrets[victim-1]).Complaint
-		judgePart := dkgtest.ExtractPart(session, dealer, dealing, judge)
-		opening := dkgtest.ExtractPart(session, dealer, dealing, victim).Opening()
-		victimPart, err := session.ParsePart(dealer, judgePart.Digest(), victim, judgePart.Header(), opening)
-		require.NoError(t, err)
-		require.NoError(t, victimPart.VerifyComplaint(complaint))
-		requireErrorContains(t, judgePart.VerifyComplaint(complaint), "proof of the Diffie-Hellman value is invalid")
+		for _, judged := range listForms(dealing) {
+			require.NoError(t, session.VerifyComplaint(dealer, judged, victim, complaint))
+			// Member 1 has its ciphertexts in the same leaf, so the opening is also its own.
+			requireErrorContains(t, session.VerifyComplaint(dealer, judged, 1, complaint), "proof of the Diffie-Hellman value is invalid")
+			requireErrorContains(t, session.VerifyComplaint(dealer, judged, victim, complaint[:dkg.MaxComplaintSize]), "complaint has 97 bytes")
+		}
 		// The forged ciphertext cannot be attributed to the honest dealing.
-		_, err = session.ParsePart(dealer, dkgtest.ExtractPart(session, dealer, honest, judge).Digest(), victim, judgePart.Header(), opening)
-		requireErrorContains(t, err, "does not match digest")
+		for _, judged := range listForms(honest) {
+			requireErrorContains(t, session.VerifyComplaint(dealer, judged, victim, complaint), "does not match digest")
+		}
 	}
 	for _, fault := range dkgtest.ListComplaintFaults() {
 		complaint := dkgtest.MakeFalseComplaint(session, dealer, honest, victim, committee.Secrets[victim-1], fault)
-		if session.VerifyComplaint(dealer, honest, victim, complaint) == nil {
-			t.Errorf("false complaint %q is accepted", fault)
+		for _, judged := range listForms(honest) {
+			if session.VerifyComplaint(dealer, judged, victim, complaint) == nil {
+				t.Errorf("false complaint %q is accepted", fault)
+			}
 		}
 	}
 	requireErrorContains(t, session.VerifyComplaint(dealer, honest[1:], victim, []byte{1}), "bytes, expected")
@@ -240,7 +246,10 @@ func TestNoProofOfOneVersionIsValidInAnother(t *testing.T) {
 		require.NoError(t, other.Session.VerifyTicket(2, 1, 1, ticket))
 		requireErrorContains(t, own.Session.VerifyTicket(2, 1, 1, ticket), "invalid proof")
 		complaint := verifyDealings(t, other, [][]byte{dkgtest.CorruptShares(other.Session, other.Dealings[0], 2)}, 2)[0].Complaint
-		requireErrorContains(t, own.Session.VerifyComplaint(1, dkgtest.CorruptShares(own.Session, own.Dealings[0], 2), 2, complaint), "proof")
+		// The complaint gets this version's opening, if it has one, so that only its proof is foreign.
+		corrupted := dkgtest.CorruptShares(own.Session, own.Dealings[0], 2)
+		opening := verifyDealings(t, own, [][]byte{corrupted}, 2)[0].Complaint[dkg.MaxComplaintSize:]
+		requireErrorContains(t, own.Session.VerifyComplaint(1, corrupted, 2, slices.Concat(complaint[:dkg.MaxComplaintSize], opening)), "proof")
 	}
 }
 
@@ -383,7 +392,7 @@ func FuzzWeightedDealing(f *testing.F) {
 		}
 		verdict := verifyDealings(t, committee, [][]byte{encoded}, recipient)[0]
 		if verdict.Complaint != nil {
-			require.NoError(t, part.VerifyComplaint(verdict.Complaint))
+			require.NoError(t, session.VerifyComplaint(1, part.Abridge(), recipient, verdict.Complaint))
 			return
 		}
 		for offset := range 5 {

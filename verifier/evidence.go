@@ -96,12 +96,12 @@ func authenticateMessage(session *dkg.Session, announcement *chain.Announcement,
 	}
 	// Anyone can attach another body to this signature, and so make a true complaint look false, or the reverse.
 	if announcement.ProtocolVersion >= chain.ProtocolVersion3 && message.Kind == chain.KindDealing {
-		dealing, err := session.ParseDealing(author, message.Body)
+		digest, err := session.ComputeDigest(author, message.Body)
 		if err != nil {
 			return chain.Hash{}, err
 		}
-		if digest := chain.Hash(dealing.Digest()); digest != message.Subject {
-			return chain.Hash{}, fmt.Errorf("dealing has digest %s, expected its subject %s", digest, message.Subject)
+		if chain.Hash(digest) != message.Subject {
+			return chain.Hash{}, fmt.Errorf("dealing has digest %s, expected its subject %s", chain.Hash(digest), message.Subject)
 		}
 	}
 	return sha256.Sum256(signingBytes), nil

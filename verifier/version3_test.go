@@ -100,10 +100,14 @@ func (f *fixture) buildVersion3EvidenceCases() []evidenceCase {
 	}
 	honest, cheating := signDealing(honestBody), signDealing(dkgtest.CorruptShares(session, honestBody, lastShareOfComplainer))
 	proof := dkgtest.VerifyDealing(session, dealer, cheating.Body, complainer, f.keys[complainer].EncryptionSecret()).Complaint
-	trueComplaint, falseComplaint := f.signComplaint(complainer, cheating, proof), f.signComplaint(complainer, honest, proof)
+	trueComplaint, falseComplaint := f.signComplaint(complainer, cheating, proof), f.signComplaint(complainer, honest,
+		dkgtest.MakeFalseComplaint(session, dealer, honestBody, complainer, f.keys[complainer].EncryptionSecret(), dkgtest.ValidShare))
 	replaceBody := func(message chain.SignedMessage, body []byte) chain.SignedMessage {
 		message.Body = body
 		return message
+	}
+	abridge := func(dealing chain.SignedMessage) chain.SignedMessage {
+		return replaceBody(dealing, dkgtest.ExtractPart(session, dealer, dealing.Body, 1).Abridge())
 	}
 	signedBody := cheating
 	signedBody.Signature = chain.Signature(ed25519.Sign(f.keys[dealer].Identity(), cheating.SigningBytes(f.ceremonyID)))
@@ -116,6 +120,13 @@ func (f *fixture) buildVersion3EvidenceCases() []evidenceCase {
 		{expectValid("one invalid share of four"), encode(cheating, trueComplaint), blame(verifier.InvalidDealing, dealer)},
 		{expectValid("false complaint"), encode(honest, falseComplaint), blame(verifier.FalseComplaint, complainer)},
 		{expectValid("two dealings"), encode(honest, cheating), blame(verifier.ConflictingSignatures, dealer)},
+		{expectValid("opening of another dealing"), encode(honest, f.signComplaint(complainer, honest, proof)), blame(verifier.FalseComplaint, complainer)},
+		{expectValid("complaint without its opening"), encode(cheating, f.signComplaint(complainer, cheating, proof[:dkg.MaxComplaintSize])),
+			blame(verifier.FalseComplaint, complainer)},
+		{expectValid("invalid share of an abridged dealing"), encode(abridge(cheating), trueComplaint), blame(verifier.InvalidDealing, dealer)},
+		{expectValid("false complaint about an abridged dealing"), encode(abridge(honest), falseComplaint), blame(verifier.FalseComplaint, complainer)},
+		{expectValid("two abridged dealings"), encode(abridge(honest), abridge(cheating)), blame(verifier.ConflictingSignatures, dealer)},
+		{expectError("root of another dealing", "expected its subject"), encode(replaceBody(honest, abridge(cheating).Body), falseComplaint), noVerdict},
 		{expectError("invalid body under an honest signature", "expected its subject"), encode(replaceBody(honest, cheating.Body), falseComplaint), noVerdict},
 		{expectError("valid body against a true complaint", "expected its subject"), encode(replaceBody(cheating, honestBody), trueComplaint), noVerdict},
 		{expectError("short body", "has 5 bytes"), encode(replaceBody(honest, []byte("short")), f.signComplaint(complainer, honest, []byte{1})), noVerdict},

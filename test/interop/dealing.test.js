@@ -7,7 +7,7 @@ import unweightedVectors from "../../dkg/testdata/vectors-v1.json" with { type: 
 import weightedVectors from "../../dkg/testdata/vectors-v3.json" with { type: "json" };
 import { encodeInteger, fromHex, joinBytes, sha256, toHex, toInteger, u32, u64 } from "./bytes.js";
 import { cofactor, compressPoint, expandChallenge, generator, groupOrder, hashToG2 } from "./curve.js";
-import { hashTree, splitInHalves } from "./tree.js";
+import { hashTree, openTree } from "./tree.js";
 
 const encodeScalar = (scalar) => encodeInteger(scalar % groupOrder, 32);
 const evaluatePolynomial = (coefficients, index) =>
@@ -89,9 +89,13 @@ for (const [version, ceremony, vectors] of [
 
   test(`complaints match the vectors of version ${version}`, () => {
     const { ephemeralKey } = ceremony.members[0];
-    for (const { index, secret, vector } of ceremony.members) {
+    for (const { index, secret, vector, shareIndexes } of ceremony.members) {
       const proof = createProof(ceremony.formatTag("complaint-proof"), ceremony.encodeContext(1, index), [generator, ephemeralKey], secret);
-      assert.equal(toHex(joinBytes([2], compressPoint(ephemeralKey.multiply(secret)), proof)), vector.complaint_against_dealer_1);
+      // The dealer has flipped the last bit of the member's first ciphertext.
+      const ciphertexts = ceremony.listCiphertexts(ceremony.members[0]);
+      ciphertexts[shareIndexes[0] - 1][31] ^= 1;
+      const opening = version === 3 ? openTree(ciphertexts, shareIndexes.map((shareIndex) => ciphertexts[shareIndex - 1])) : [];
+      assert.equal(toHex(joinBytes([2], compressPoint(ephemeralKey.multiply(secret)), proof, opening)), vector.complaint_against_dealer_1);
     }
   });
 }
@@ -113,11 +117,6 @@ test("shares and partial signatures match the vectors of version 3", () => {
     assert.equal(toHex(joinBytes(...partials)), member.vector.uncompressed_partial_signatures_of_round_1);
   }
 });
-
-function openTree(ciphertexts, opened) {
-  if (!ciphertexts.some((ciphertext) => opened.includes(ciphertext))) return hashTree(ciphertexts);
-  return joinBytes(...(ciphertexts.length <= 8 ? ciphertexts : splitInHalves(ciphertexts).map((half) => openTree(half, opened))));
-}
 
 function packHeader(header, threshold) {
   const getCoordinate = (degree, offset) => header.subarray(192 + 96 * degree + offset).subarray(0, 48);

@@ -10,7 +10,7 @@ import vectors from "../../verifier/testdata/vectors-v1.json" with { type: "json
 import { decodeExactly, fromHex, joinBytes, sha256, toHex, toInteger, u32, u64 } from "./bytes.js";
 import { computeCeremonyId, decodeCertificate, listMembers, verifyCertificate, verifyEd25519 } from "./certificate.js";
 import { cofactor, compressPoint, expandChallenge, generator, groupOrder, hashToG2 } from "./curve.js";
-import { hashTree } from "./tree.js";
+import { hashTree, readOpening } from "./tree.js";
 
 const { G1, G2, fields: { Fr } } = bls12_381;
 const { chain_id: chainId, announcement } = vectors;
@@ -99,31 +99,42 @@ function describeCeremony({ announcement: announced }) {
   };
 }
 
+const listIndexes = (first, count) => Array.from({ length: count }, (_, offset) => first + offset);
+const countShares = (ceremony) => ceremony.members.reduce((sum, member) => sum + member.weight, 0);
+
 function splitDealing(ceremony, body) {
-  const shareCount = ceremony.members.reduce((sum, member) => sum + member.weight, 0);
-  return decodeExactly(body, (read) => [read(192 + 96 * ceremony.threshold), Array.from({ length: shareCount }, () => read(32))]);
+  const headerLength = 192 + 96 * ceremony.threshold;
+  if (ceremony.isWeighted && body.length === headerLength + 32) {
+    return { header: body.subarray(0, headerLength), root: body.subarray(headerLength) };
+  }
+  const [header, ciphertexts] = decodeExactly(body, (read) => [read(headerLength), Array.from({ length: countShares(ceremony) }, () => read(32))]);
+  return { header, ciphertexts, root: hashTree(ciphertexts) };
 }
 
 // The vectors have no commitment outside G1, which is valid but which @noble/curves does not decode.
 function checkDealing(ceremony, { index, body }) {
-  const [header, ciphertexts] = splitDealing(ceremony, body);
+  const { header, ciphertexts = [], root } = splitDealing(ceremony, body);
   const [encodedKey, keyProof, constantTermProof, points] = decodeExactly(header, (read) => [
     ...[96, 48, 48].map(read), Array.from({ length: ceremony.threshold }, () => G1.Point.fromHex(read(96))),
   ]);
   const [ephemeralKey, context] = [decodeKey(encodedKey), joinBytes(ceremony.id, u32(index))];
   verifyProof(ceremony.formatTag("ephemeral-key-proof"), context, [[generator, ephemeralKey]], keyProof);
   verifyProof(ceremony.formatTag("constant-term-proof"), context, [[generator, points[0].multiply(cofactor)]], constantTermProof);
-  return { ephemeralKey, points, ciphertexts };
+  return { ephemeralKey, points, ciphertexts, root };
 }
 
 function verifyComplaint(ceremony, dealing, { index, body }) {
   if (toHex(body) === "01") {
     return assert.throws(() => checkDealing(ceremony, dealing));
   }
-  const [kind, encodedPoint, proof] = decodeExactly(body, (read) => [1, 48, 48].map(read));
-  assert.equal(kind[0], 2);
-  const { ephemeralKey, points, ciphertexts } = checkDealing(ceremony, dealing);
+  const { ephemeralKey, points, ciphertexts, root } = checkDealing(ceremony, dealing);
   const member = ceremony.members[index - 1];
+  const [kind, encodedPoint, proof, openedRoot] = decodeExactly(body, (read) => [
+    ...[1, 48, 48].map(read),
+    ceremony.isWeighted ? readOpening(listIndexes(0, countShares(ceremony)), listIndexes(member.firstShare - 1, member.weight), read, ciphertexts) : root,
+  ]);
+  assert.equal(kind[0], 2);
+  assert.equal(toHex(openedRoot), toHex(root));
   const [key, sharedPoint] = [member.encryption_key, encodedPoint].map(decodeKey);
   const context = joinBytes(ceremony.id, u32(dealing.index), u32(index));
   verifyProof(ceremony.formatTag("complaint-proof"), context, [[generator, key], [ephemeralKey, sharedPoint]], proof);
@@ -132,7 +143,7 @@ function verifyComplaint(ceremony, dealing, { index, body }) {
     const share = toInteger(pad) ^ toInteger(ciphertexts[shareIndex - 1]);
     return share >= groupOrder || !generator.multiplyUnsafe(share).equals(evaluatePolynomial(points, shareIndex));
   };
-  assert.ok(Array.from({ length: member.weight }, (_, offset) => member.firstShare + offset).some(isInvalid));
+  assert.ok(listIndexes(member.firstShare, member.weight).some(isInvalid));
 }
 
 function readMessage(ceremony, read) {
@@ -141,8 +152,8 @@ function readMessage(ceremony, read) {
   const index = 1 + ceremony.members.findIndex((member) => member.id === toHex(author));
   const signsDigest = ceremony.isWeighted && kind === "dealing";
   if (signsDigest) {
-    const [header, ciphertexts] = splitDealing(ceremony, body);
-    assert.deepEqual(subject, sha256(ceremony.formatTag("dealing-digest"), [0], ceremony.id, u32(index), sha256(header), hashTree(ciphertexts)));
+    const { header, root } = splitDealing(ceremony, body);
+    assert.deepEqual(subject, sha256(ceremony.formatTag("dealing-digest"), [0], ceremony.id, u32(index), sha256(header), root));
   }
   const payload = { confirmation: [subject], abort: [] }[kind] ?? [stageAndRound, subject, sha256(signsDigest ? [] : body)];
   const signedBytes = joinBytes(`tuvara/${kind}/v1`, [0], ceremony.id, author, ...payload);

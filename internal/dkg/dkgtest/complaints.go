@@ -36,9 +36,13 @@ func ListComplaintFaults() []ComplaintFault {
 func MakeFalseComplaint(
 	session *dkg.Session, dealer int, dealing []byte, complainer int, secret *dkg.EncryptionSecret, fault ComplaintFault,
 ) []byte {
-	// A complaint does not depend on the ciphertext, so this one has the correct value and proof for dealing too.
+	// The value and its proof do not depend on the ciphertext, so they are correct for dealing too.
 	firstIndex, _ := session.ShareRange(complainer)
 	complaint := VerifyDealing(session, dealer, CorruptShares(session, dealing, firstIndex), complainer, secret).Complaint
+	var opening []byte
+	if len(complaint) > layout.ShareComplaintSize {
+		complaint, opening = complaint[:layout.ShareComplaintSize], ExtractPart(session, dealer, dealing, complainer).Opening()
+	}
 	encodedSharedPoint, sharedPointProof, err := layout.SplitShareComplaint(complaint)
 	if err != nil {
 		panic(fmt.Sprintf("dealing from member %d is not valid: %v", dealer, err))
@@ -65,5 +69,5 @@ func MakeFalseComplaint(
 	default:
 		panic(fmt.Sprintf("unknown complaint fault %q", fault))
 	}
-	return layout.EncodeShareComplaint(sharedPoint.Bytes(), sharedPointProof)
+	return append(layout.EncodeShareComplaint(sharedPoint.Bytes(), sharedPointProof), opening...)
 }

@@ -37,6 +37,9 @@ func (r Range) split() (left, right Range) {
 
 func (r Range) getSize() int { return (r.End - r.Start) * ItemSize }
 
+// SelectItems returns the range's items, which alias the concatenated ones.
+func (r Range) SelectItems(items []byte) []byte { return items[r.Start*ItemSize : r.End*ItemSize] }
+
 func hashLeaf(items []byte) Hash {
 	var input [1 + maxLeafItemCount*ItemSize]byte
 	input[0] = leafPrefix
@@ -50,53 +53,32 @@ func hashNode(left, right Hash) Hash {
 	return sha256.Sum256(input[:])
 }
 
-// Tree is immutable.
-type Tree struct {
-	items []byte
-	// hashes has the root at index 1, and the children of node i at 2i and 2i+1.
-	hashes []Hash
-}
-
-// NewTree hashes at least one concatenated item. It retains items.
-func NewTree(items []byte) *Tree {
-	all, leafCount := Range{0, len(items) / ItemSize}, 1
-	for leafCount*maxLeafItemCount < all.End {
-		leafCount *= 2
+// ComputeRoot returns the hash that commits to at least one concatenated item.
+func ComputeRoot(items []byte) Hash {
+	span := Range{0, len(items) / ItemSize}
+	if span.isLeaf() {
+		return hashLeaf(items)
 	}
-	tree := &Tree{items: items, hashes: make([]Hash, 2*leafCount)}
-	tree.computeHash(1, all)
-	return tree
+	left, _ := span.split()
+	return hashNode(ComputeRoot(items[:left.getSize()]), ComputeRoot(items[left.getSize():]))
 }
-
-func (t *Tree) computeHash(node int, span Range) Hash {
-	if left, right := span.split(); span.isLeaf() {
-		t.hashes[node] = hashLeaf(t.getItems(span))
-	} else {
-		t.hashes[node] = hashNode(t.computeHash(2*node, left), t.computeHash(2*node+1, right))
-	}
-	return t.hashes[node]
-}
-
-func (t *Tree) getItems(span Range) []byte { return t.items[span.Start*ItemSize : span.End*ItemSize] }
-
-// GetRoot returns the hash that commits to all items.
-func (t *Tree) GetRoot() Hash { return t.hashes[1] }
 
 // Open returns, from left to right, the items of each leaf that overlaps opened, and the hash of each largest subtree that
-// does not.
-func (t *Tree) Open(opened Range) []byte {
-	return t.appendOpening(nil, 1, Range{0, len(t.items) / ItemSize}, opened)
+// does not. It costs as much as ComputeRoot, which is less than sending the items, so no tree is kept.
+func Open(items []byte, opened Range) []byte {
+	return appendOpening(nil, items, Range{0, len(items) / ItemSize}, opened)
 }
 
-func (t *Tree) appendOpening(opening []byte, node int, span, opened Range) []byte {
+func appendOpening(opening, items []byte, span, opened Range) []byte {
 	switch {
 	case !span.overlaps(opened):
-		return append(opening, t.hashes[node][:]...)
+		hash := ComputeRoot(span.SelectItems(items))
+		return append(opening, hash[:]...)
 	case span.isLeaf():
-		return append(opening, t.getItems(span)...)
+		return append(opening, span.SelectItems(items)...)
 	}
 	left, right := span.split()
-	return t.appendOpening(t.appendOpening(opening, 2*node, left, opened), 2*node+1, right, opened)
+	return appendOpening(appendOpening(opening, items, left, opened), items, right, opened)
 }
 
 // GetOpeningSize returns the size in bytes of Open's result in a tree of itemCount items.

@@ -170,7 +170,7 @@ func (p *parameters) isValidBody(message *Message) bool {
 	case KindDealing:
 		return size == p.session.DealingSize() || (size <= p.computeMaxBodySize() && !p.hasDealingDigests())
 	case KindComplaint:
-		return size <= dkg.MaxComplaintSize
+		return size <= p.session.ComplaintSize(message.Author)
 	case KindReveal:
 		return size == shareSize*int(p.committee.GetWeight(message.Author))
 	case KindReport:
