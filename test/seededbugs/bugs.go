@@ -137,7 +137,7 @@ var bugs = []bug{
 	{"beacon/admits_no_departed_member", beaconDirectory + "machine.go", "m.outbox.HaveSourcesChanged = true", "", "beaconsim.TestRoundsOfDepartedMembersReachEveryValidator"},
 	{"beacon/backfill_precedes_the_burn", beaconDirectory + "jobs.go", "level == priorityBackfill", "false", "beaconservice.TestOnlyBackfillWaitsForTheBurn"},
 	{"beacon/clocks_ignore_weight", beaconDirectory + "peers.go", "for range e.getWeight(route.Peer) {", "for range 1 {", "beacon.TestClockMedianCountsWeight"},
-	{"beacon/collectors_ignore_weight", beaconDirectory + "peers.go", "p.epoch.committee.GetWeight(index+1)", "committee.Weight(min(index+1, 1))", "beacon.TestCollectorsAndFallbacksAreDrawnByWeight"},
+	{"beacon/collectors_ignore_weight", beaconDirectory + "collectors.go", "p.epoch.committee.GetWeight(index+1)", "committee.Weight(min(index+1, 1))", "beacon.TestCollectorsAndFallbacksAreDrawnByWeight"},
 	{"beacon/sends_presigned_round", beaconDirectory + "signing.go", "if !s.maySend(p) {", "if !s.maySend(p) && e.presigning.signatures[p.Round] == nil {", "beacon.TestPresignedRoundIsHeldUntilItsRelease"},
 	{"beacon/ignores_overload", beaconDirectory + "constants.go", "maxSlowdown    = 12", "maxSlowdown = 1", "beaconsim.TestOverloadDoesNotMultiplyTheWork"},
 	{"beacon/serves_before_the_sync", beaconDirectory + "durability.go", "return m.rounds.unsynced.contains(key) }", "return false }", "beaconservice.TestStalledDiskServesNoRoundButSignsAndAFailedWriteStopsRun"},

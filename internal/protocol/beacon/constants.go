@@ -14,6 +14,13 @@ const (
 	// With a third of the weight connected but silent, all collectors of one round in 27 are silent.
 	collectorCount        = 3
 	reserveCollectorCount = 9
+	// The regional collectors are among the first collectorCandidateCount members in a round's order. A region with a third
+	// of the weight has fewer than two of those in one round of 1,300.
+	collectorCandidateCount = 24
+	// Two round trips that differ by at most regionRoundTrip count as the same distance.
+	regionRoundTrip = 30 * time.Millisecond
+	// A node pushes a current round on shortcutCount gossip links besides those of the tree.
+	shortcutCount = 2
 	// reserveDelay exceeds the longest round trip between regions, after which a running collector has replied.
 	reserveDelay = 250 * time.Millisecond
 

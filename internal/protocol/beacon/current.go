@@ -86,7 +86,7 @@ func (t *roundTable) resumeCurrentRounds(e *epochState) {
 			p.timers.wasResumed = true
 			p.timers.backoff = backoff{dueAt: t.now.Monotonic + pushTimeout}
 			p.timers.isBackfilled = false
-			p.signing.collectorCount = 0
+			p.signing.stage = stageUnsent
 		}
 	}
 }

@@ -22,6 +22,10 @@ func (l *loadLimiter) getSlowdown() float64 {
 	return min(max(float64(l.meanLag)/float64(normalLag), 1), maxSlowdown)
 }
 
+// allowsRegions is false once the wait for a CPU is as long as the wide-area hop that regional collectors and shortcuts
+// save. Their frames would then only lengthen it.
+func (l *loadLimiter) allowsRegions() bool { return l.getSlowdown() < maxSlowdown }
+
 func (l *loadLimiter) scaleTimeout(timeout time.Duration) time.Duration {
 	return time.Duration(float64(timeout) * l.getSlowdown())
 }

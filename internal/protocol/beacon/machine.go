@@ -53,6 +53,8 @@ type Config struct {
 	ListLinks func() []Link
 	// GetClockOffset returns a connected peer's wall clock minus this node's.
 	GetClockOffset func(chain.ValidatorID) (time.Duration, bool)
+	// GetRoundTrip returns the least recent round trip to a connected peer, or 0 if it is unknown.
+	GetRoundTrip func(chain.ValidatorID) time.Duration
 }
 
 // Round is a verified group signature.

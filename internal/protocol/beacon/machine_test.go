@@ -40,6 +40,7 @@ func newTestMember(period chain.BeaconPeriod) *testMember {
 		Machine: NewMachine(Config{
 			Self: routes[0].Peer, Rand: rand.New(rand.NewPCG(1, 1)), ListLinks: func() []Link { return nil },
 			GetClockOffset: func(chain.ValidatorID) (time.Duration, bool) { return 0, true },
+			GetRoundTrip:   func(chain.ValidatorID) time.Duration { return 0 },
 		}),
 		now:   timing.Instant{Wall: announcement.EpochStart.Add(clockLead), Monotonic: time.Second},
 		peers: routes[1:],

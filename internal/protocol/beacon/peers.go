@@ -2,8 +2,6 @@ package beacon
 
 import (
 	"cmp"
-	"crypto/sha256"
-	"encoding/binary"
 	"math"
 	"math/big"
 	"slices"
@@ -102,7 +100,7 @@ func (t *peerTable) drawMembers(e *epochState, routes []Route, count int) []Rout
 			ranked = append(ranked, rankRoute(route, t.Rand.Uint64(), e.getWeight(route.Peer)))
 		}
 	}
-	return selectRanks(ranked, 0, count)
+	return selectRanks(ranked, count)
 }
 
 type rankedRoute struct {
@@ -116,61 +114,43 @@ func rankRoute(route Route, uniform uint64, weight committee.Weight) rankedRoute
 	return rankedRoute{route, -math.Log1p(-float64(uniform)/(1<<64)) / float64(weight)}
 }
 
-// selectRanks sorts ranked, and returns its routes from index start to before end.
-func selectRanks(ranked []rankedRoute, start, end int) (routes []Route) {
+// selectRanks sorts ranked, and returns its first count routes.
+func selectRanks(ranked []rankedRoute, count int) (routes []Route) {
 	slices.SortFunc(ranked, func(a, b rankedRoute) int { return cmp.Compare(a.rank, b.rank) })
-	for _, entry := range ranked[min(start, len(ranked)):min(end, len(ranked))] {
+	for _, entry := range ranked[:min(count, len(ranked))] {
 		routes = append(routes, entry.route)
 	}
 	return routes
 }
 
-// selectCollectors returns the collectors from index start to before end, in the round's order of this node and its
-// connected members. Members that see the same connections select the same collectors.
-func (t *peerTable) selectCollectors(p *pendingRound, start, end int) []Route {
-	var ranked []rankedRoute
-	input := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(make([]byte, 0, sha256.BlockSize), p.Epoch), p.Round)
-	for index, member := range p.epoch.Announcement.Members {
-		if t.meshPeers[member.ID] || member.ID == t.Self {
-			digest := sha256.Sum256(append(input, member.ID[:]...))
-			route := Route{Peer: member.ID, IsMesh: true}
-			ranked = append(ranked, rankRoute(route, binary.BigEndian.Uint64(digest[:]), p.epoch.committee.GetWeight(index+1)))
-		}
-	}
-	return selectRanks(ranked, start, end)
-}
-
-// isAmongCollectors reports whether this node is among the first count members in the round's order.
-func (t *peerTable) isAmongCollectors(p *pendingRound, count int) bool {
-	return slices.Contains(t.selectCollectors(p, 0, count), Route{Peer: t.Self, IsMesh: true})
-}
-
 // selectRecipients returns one route to each peer that gets a round that has just completed.
-func (t *peerTable) selectRecipients(p *pendingRound, isAggregated bool) []Route {
-	// The neighbours of a node that catches up rarely lack the same rounds, and they ask if they do.
-	isCatchingUp := p.isRequested && !p.isRequestRepeated && !isAggregated && !p.epoch.isRecent(p.Round)
-	isFlooded := p.epoch.isUnscheduledHighest(p.Round)
-	var routes []Route
-	for _, link := range t.ListLinks() {
-		if isFlooded || (link.IsTree && !isCatchingUp) {
-			routes = append(routes, link.GetRoute())
-		}
-	}
-	isCollected := isAggregated && (p.epoch.isCurrent(p.Round) || !p.isRequested)
-	if isCollected && t.isAmongCollectors(p, collectorCount+reserveCollectorCount) {
-		routes = append(routes, t.listMembers(p.epoch, true)...)
-	}
+func (t *peerTable) selectRecipients(p *pendingRound, isAggregated, usesRegions bool) (recipients []Route) {
 	hasRound := map[chain.ValidatorID]bool{}
 	for _, c := range p.candidates {
 		hasRound[c.sender] = true
 	}
-	var recipients []Route
-	for _, route := range append(routes, p.waiters...) {
-		if !hasRound[route.Peer] {
-			hasRound[route.Peer] = true
-			recipients = append(recipients, route)
+	addRecipients := func(routes ...Route) {
+		for _, route := range routes {
+			if !hasRound[route.Peer] {
+				hasRound[route.Peer] = true
+				recipients = append(recipients, route)
+			}
 		}
 	}
+	// The neighbours of a node that catches up rarely lack the same rounds, and they ask if they do.
+	isCatchingUp := p.isRequested && !p.isRequestRepeated && !isAggregated && !p.epoch.isRecent(p.Round)
+	isFlooded := p.epoch.isUnscheduledHighest(p.Round)
+	links := t.ListLinks()
+	for _, link := range links {
+		if isFlooded || (link.IsTree && !isCatchingUp) {
+			addRecipients(link.GetRoute())
+		}
+	}
+	if usesRegions && p.epoch.isRecent(p.Round) {
+		addRecipients(t.selectShortcuts(p.epoch, links, hasRound)...)
+	}
+	addRecipients(t.listServedMembers(p, isAggregated, usesRegions)...)
+	addRecipients(p.waiters...)
 	return recipients
 }
 

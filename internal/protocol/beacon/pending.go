@@ -213,7 +213,7 @@ func (t *roundTable) completeRound(p *pendingRound, signature Signature, isAggre
 	}
 	t.unsynced[round.Key] = round
 	t.outbox.VerifiedRounds = append(t.outbox.VerifiedRounds, round)
-	t.outbox.sendMessage(t.peers.selectRecipients(p, isAggregated), Message{Key: p.Key, Kind: KindRound, Signature: signature})
+	t.outbox.sendMessage(t.peers.selectRecipients(p, isAggregated, t.load.allowsRegions()), Message{Key: p.Key, Kind: KindRound, Signature: signature})
 }
 
 // observeProgress resets the backoffs for which the completion of p is evidence. The epoch does not hold p yet.

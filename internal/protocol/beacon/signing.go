@@ -1,6 +1,7 @@
 package beacon
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tuvara-chain/tuvara/internal/timing"
@@ -13,10 +14,19 @@ type signingState struct {
 	isNeeded  bool
 	// recipients get the signature when the round is due and the signature is computed.
 	recipients []Route
-	// collectorCount is the number of collectors that were selected. The reserve collectors follow at reserveAt.
-	collectorCount int
-	reserveAt      time.Duration
+	stage      collectorStage
+	// The reserve collectors follow the first ones at reserveAt.
+	reserveAt time.Duration
 }
+
+// collectorStage says which collectors have been made recipients.
+type collectorStage uint8
+
+const (
+	stageUnsent collectorStage = iota
+	stageFirstCollectors
+	stageReserveCollectors
+)
 
 func (s *signingState) isStarted() bool { return s.isNeeded || s.signature != nil }
 
@@ -60,20 +70,21 @@ func (s *signer) advanceSigning(e *epochState) {
 
 func (s *signer) advanceCollectors(p *pendingRound) {
 	state := &p.signing
-	if state.collectorCount == 0 {
-		state.collectorCount = collectorCount
+	if state.stage == stageUnsent {
+		state.stage = stageFirstCollectors
 		state.reserveAt = s.now.Monotonic + reserveDelay
-		s.sendPartial(p, s.peers.selectCollectors(p, 0, collectorCount)...)
+		set := s.peers.selectCollectors(p, s.load.allowsRegions())
+		s.sendPartial(p, slices.Concat(set.global, set.regional)...)
 	}
-	if state.collectorCount > collectorCount || p.mayComplete() {
+	if state.stage == stageReserveCollectors || p.mayComplete() {
 		return
 	}
 	if sendAt := s.load.computeSendTime(s.now.Monotonic, state.reserveAt, priorityCurrent); sendAt > s.now.Monotonic {
 		s.outbox.WakeAt.ArmBy(sendAt)
 		return
 	}
-	state.collectorCount += reserveCollectorCount
-	routes := s.peers.selectCollectors(p, collectorCount, state.collectorCount)
+	state.stage = stageReserveCollectors
+	routes := s.peers.selectCollectors(p, s.load.allowsRegions()).reserve
 	s.load.recordFrames(priorityCurrent, len(routes)*reserveFrameWeight)
 	s.sendPartial(p, routes...)
 }

@@ -73,6 +73,7 @@ func newWeightedMember(period chain.BeaconPeriod, weights ...int) *weightedMembe
 	m.Machine = NewMachine(Config{
 		Self: announcement.Members[0].ID, Rand: rand.New(rand.NewPCG(1, 1)), ListLinks: func() []Link { return nil },
 		GetClockOffset: func(id chain.ValidatorID) (time.Duration, bool) { return m.clockOffsets[id[0]-2], true },
+		GetRoundTrip:   func(chain.ValidatorID) time.Duration { return 0 },
 	})
 	m.now = timing.Instant{Wall: announcement.EpochStart, Monotonic: time.Second}
 	m.SetEpochs(m.now, []Epoch{{
@@ -137,7 +138,7 @@ func TestCollectorsAndFallbacksAreDrawnByWeight(t *testing.T) {
 	isHeavy := func(route Route) bool { return route.Peer[0] <= 3 }
 	lightRoundCount, heavyDrawCount := 0, 0
 	for round := range uint64(roundCount) {
-		if !slices.ContainsFunc(peers.selectCollectors(e.openRound(round, 0), 0, collectorCount), isHeavy) {
+		if !slices.ContainsFunc(peers.selectCollectors(e.openRound(round, 0), true).global, isHeavy) {
 			lightRoundCount++
 		}
 		if isHeavy(peers.drawMembers(e, peers.listMembers(e, true), 1)[0]) {

@@ -242,6 +242,8 @@ func (*testMember) ListLinks() (links []beacon.Link) {
 
 func (*testMember) RedialPeers([]chain.ValidatorID)                        {}
 func (*testMember) LeaseConnections([]chain.ValidatorID, time.Duration)    {}
+func (*testMember) GetRoundTrip(chain.ValidatorID) time.Duration { return 0 }
+
 func (*testMember) GetClockOffset(chain.ValidatorID) (time.Duration, bool) { return 0, true }
 func (m *testMember) IsBacklogged(chain.ValidatorID) bool                  { return m.isBacklogged }
 

@@ -23,6 +23,7 @@ type Network interface {
 	// SetSources replaces the identities that are admitted because they may hold rounds that this node lacks.
 	SetSources(peers []chain.ValidatorID)
 	GetClockOffset(peer chain.ValidatorID) (time.Duration, bool)
+	GetRoundTrip(peer chain.ValidatorID) time.Duration
 	Charge(peer chain.ValidatorID, cost time.Duration)
 	IsBacklogged(peer chain.ValidatorID) bool
 }

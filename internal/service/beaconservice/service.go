@@ -86,7 +86,7 @@ func New(config Config) *Service {
 		lifetime: lifetime, cancelLifetime: cancelLifetime, corruptionError: make(chan error, 1),
 		machine: beacon.NewMachine(beacon.Config{
 			Self: config.Self, Rand: config.Rand, ListLinks: config.Network.ListLinks,
-			GetClockOffset: config.Network.GetClockOffset,
+			GetClockOffset: config.Network.GetClockOffset, GetRoundTrip: config.Network.GetRoundTrip,
 		}),
 	}
 }

@@ -249,6 +249,13 @@ func (p *process) GetClockOffset(peer chain.ValidatorID) (time.Duration, bool) {
 	return p.node.world.findNode(peer).clock.Skew() - p.node.clock.Skew(), true
 }
 
+func (p *process) GetRoundTrip(peer chain.ValidatorID) time.Duration {
+	w := p.node.world
+	// The last term differs by link, like a measurement.
+	other := w.findNode(peer).index
+	return 2*w.getRegionDelay(p.node.index, other) + time.Duration(800+(p.node.index+1)*(other+1)%401)*time.Microsecond
+}
+
 func (p *process) Charge(peer chain.ValidatorID, cost time.Duration) { p.budgets.Charge(peer, cost) }
 
 // IsBacklogged is true at random, so that requests are lost without the end of a connection.

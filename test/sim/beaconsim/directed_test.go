@@ -46,12 +46,15 @@ func sumCounters(nodes []*node) (total beacon.Counters) {
 
 func TestHealthyRoundNeedsNoRequest(t *testing.T) {
 	const roundCount = 10
-	w, members := newLinkedWorld(100, 31)
-	epoch := w.startEpoch(members, defaultPeriod)
-	w.requireDelay(t, epoch, roundCount/2, members, longestRoundTrip+50*time.Millisecond)
-	w.requireDelay(t, epoch, roundCount/2, w.nodes, 500*time.Millisecond)
-	if total := sumCounters(w.nodes); total.Requests > 0 || total.Aggregated > 3*roundCount {
-		t.Fatalf("counters are %+v, expected no request and at most 3 aggregations per round", total)
+	for _, regionCount := range []int{3, 1} {
+		w, members := newLinkedWorld(100, 31)
+		w.getRegionDelay = func(from, to int) time.Duration { return getThreeRegionDelay(from%regionCount, to%regionCount) }
+		epoch := w.startEpoch(members, defaultPeriod)
+		w.requireDelay(t, epoch, roundCount/2, members, longestRoundTrip+50*time.Millisecond)
+		w.requireDelay(t, epoch, roundCount/2, w.nodes, 500*time.Millisecond)
+		if total := sumCounters(w.nodes); total.Requests > 0 || total.Aggregated > uint64(3*regionCount*roundCount) {
+			t.Fatalf("with %d regions the counters are %+v, expected no request and at most 3 aggregations per round and region", regionCount, total)
+		}
 	}
 }
 

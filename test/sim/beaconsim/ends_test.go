@@ -263,15 +263,19 @@ func TestUnchangedCommitteeKeepsScheduledEndAfterChainPacedEpoch(t *testing.T) {
 	w.requireLastRound(t, first, first.countRoundsBefore(successor))
 }
 
-// With this seed the chain-paced epoch gets a round before the clock-paced one does, and so stops both earlier epochs.
+// With a few of these seeds the chain-paced epoch gets a round before the clock-paced one does, and so stops both earlier
+// epochs. Which ones depends on the timing of every frame.
 func TestScheduledEndDoesNotDependOnWhichSuccessorSignsFirst(t *testing.T) {
-	w := newWorld(9, sim.Counters{}, 4)
-	w.drawLinks(randomLinkCount, w.nodes)
-	first, successor := w.runHaltBeforeTwoHandovers(t, w.nodes)
-	status, err := w.nodes[0].process.service.GetEpochStatus(first.Number)
-	require.NoError(t, err)
-	if expected := first.countRoundsBefore(successor); status.NewestRound != expected {
-		err = fmt.Errorf("the newest round is %d, expected %d", status.NewestRound, expected)
+	var violation error
+	for seed := uint64(1); seed <= 100 && violation == nil; seed++ {
+		w := newWorld(seed, sim.Counters{}, 4)
+		w.drawLinks(randomLinkCount, w.nodes)
+		first, successor := w.runHaltBeforeTwoHandovers(t, w.nodes)
+		status, err := w.nodes[0].process.service.GetEpochStatus(first.Number)
+		require.NoError(t, err)
+		if expected := first.countRoundsBefore(successor); status.NewestRound != expected {
+			violation = fmt.Errorf("with seed %d the newest round is %d, expected %d", seed, status.NewestRound, expected)
+		}
 	}
-	require.KnownBug(t, "ends-16", err)
+	require.KnownBug(t, "ends-16", violation)
 }

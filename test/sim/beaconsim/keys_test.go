@@ -11,12 +11,14 @@ import (
 
 // CPU times on one core, from docs/performance/network.md.
 const (
-	signTime             = 1100 * time.Microsecond
-	furtherShareTime     = 200 * time.Microsecond
-	verifyTime           = 1300 * time.Microsecond
-	batchedVerifyTime    = 400 * time.Microsecond
-	aggregatePartialTime = 130 * time.Microsecond
-	frameTime            = 45 * time.Microsecond
+	signTime          = 1100 * time.Microsecond
+	furtherShareTime  = 200 * time.Microsecond
+	verifyTime        = 1300 * time.Microsecond
+	batchedVerifyTime = 400 * time.Microsecond
+	frameTime         = 45 * time.Microsecond
+	// An aggregation takes these times per share.
+	compressedAggregateTime   = 130 * time.Microsecond
+	uncompressedAggregateTime = 50 * time.Microsecond
 )
 
 // computeSignature returns the only valid signature of the member at position, or of the group if position is 0.
@@ -105,7 +107,7 @@ func (k hashKeys) VerifyRounds(rounds []beacon.SignedRound) bool {
 
 // Aggregate reads the round from the bytes after the hash.
 func (k hashKeys) Aggregate(partials []beacon.Partial) (beacon.Signature, error) {
-	k.node.useCPU(time.Duration(k.epoch.announcement.Threshold) * aggregatePartialTime)
+	k.node.useCPU(time.Duration(k.epoch.announcement.Threshold) * k.node.world.aggregatePartialTime)
 	round := binary.BigEndian.Uint64(partials[0].Encoded[sha256.Size:])
 	weight, isCounted := 0, map[int]bool{}
 	for _, partial := range partials {

@@ -1,15 +1,18 @@
 package beaconsim
 
 import (
+	"bytes"
 	"cmp"
 	"flag"
 	"fmt"
+	"os"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/require"
+	"github.com/tuvara-chain/tuvara/internal/seats"
 	"github.com/tuvara-chain/tuvara/test/sim"
 )
 
@@ -20,6 +23,9 @@ var (
 	committeeSize  = flag.Int("beaconsim.committee", 150, "committee size in BenchmarkRounds")
 	blockInterval  = flag.Duration("beaconsim.block-interval", time.Second, "time between the blocks in BenchmarkRounds; 0 selects a clock-paced epoch")
 	roundCount     = flag.Uint64("beaconsim.rounds", 20, "number of rounds per seed in BenchmarkRounds")
+	topology       = flag.String("beaconsim.topology", "", "uniform, cities or percentages such as 60:30:10, in place of three equal regions in BenchmarkRounds")
+	lossRate       = flag.Float64("beaconsim.loss", 0, "probability that a frame is retransmitted in BenchmarkRounds")
+	stakesPath     = flag.String("beaconsim.stakes", "", "file of stakes from which BenchmarkRounds draws beaconsim.committee seats")
 )
 
 // startEpoch announces an epoch that succeeds, and runs until its start.
@@ -28,6 +34,38 @@ func (w *world) startEpoch(members []*node, period time.Duration) *chainEpoch {
 	w.certifyEpoch(epoch, chain.OutcomeSuccess)
 	w.RunFor(leadTime - 2*maxClockError)
 	return epoch
+}
+
+// newMeasuredWorld returns a world with the benchmark's flags and protocol version 3, and its members, the heaviest first.
+func newMeasuredWorld(b *testing.B, seed uint64) (w *world, members []*node) {
+	w = newWorld(seed, sim.Counters{}, *validatorCount)
+	w.lossRate = *lossRate
+	w.aggregatePartialTime = uncompressedAggregateTime
+	if *topology != "" {
+		require.NoError(b, w.setTopology(*topology))
+	}
+	w.fixedWeights = slices.Repeat([]int{1}, *committeeSize)
+	if *stakesPath != "" {
+		data, err := os.ReadFile(*stakesPath)
+		require.NoError(b, err)
+		stakes, err := seats.ReadStakes(bytes.NewReader(data))
+		require.NoError(b, err)
+		weights, err := chain.DrawSeats(stakes, chain.Hash{byte(seed)}, *committeeSize)
+		require.NoError(b, err)
+		w.fixedWeights = slices.DeleteFunc(weights, func(weight int) bool { return weight == 0 })
+		slices.SortFunc(w.fixedWeights, func(first, second int) int { return second - first })
+	}
+	members = w.drawNodes(len(w.fixedWeights))
+	w.drawLinks(randomLinkCount, members)
+	return w, members
+}
+
+// countFaultyMembers returns how many of the first weights sum to at most f.
+func countFaultyMembers(weights []int) (count int) {
+	for remaining := (*committeeSize - 1) / 3; weights[count] <= remaining; count++ {
+		remaining -= weights[count]
+	}
+	return count
 }
 
 // group collects the figures of the honest members or the honest non-members.
@@ -58,7 +96,7 @@ func BenchmarkRounds(b *testing.B) {
 	}
 	for _, scenario := range []struct {
 		name string
-		// faulty holds f members.
+		// faulty holds members of weight f.
 		prepare func(w *world, faulty, nonMembers []*node)
 	}{
 		{"healthy", func(*world, []*node, []*node) {}},
@@ -75,10 +113,8 @@ func BenchmarkRounds(b *testing.B) {
 		b.Run(scenario.name, func(b *testing.B) {
 			groups := map[bool]*group{true: {}, false: {}}
 			for seed := uint64(1); b.Loop(); seed++ {
-				w := newWorld(seed, sim.Counters{}, *validatorCount)
-				members := w.drawNodes(*committeeSize)
-				w.drawLinks(randomLinkCount, members)
-				scenario.prepare(w, members[:(len(members)-1)/3], filterNodes(w.nodes, func(n *node) bool { return !slices.Contains(members, n) }))
+				w, members := newMeasuredWorld(b, seed)
+				scenario.prepare(w, members[:countFaultyMembers(w.fixedWeights)], filterNodes(w.nodes, func(n *node) bool { return !slices.Contains(members, n) }))
 				var epoch *chainEpoch
 				if *blockInterval == 0 {
 					epoch = w.startEpoch(members, period)

@@ -33,9 +33,24 @@ func (k weighting) countMaliciousNodes(memberCount int) int {
 
 // applyWeights makes the announcement one of version 3, unless the world has equal weights.
 func (w *world) applyWeights(announcement *chain.Announcement, members []*node, period time.Duration) {
-	if w.weighting == equalWeights {
+	switch {
+	case w.fixedWeights != nil:
+		announcement.Weights = w.fixedWeights
+	case w.weighting != equalWeights:
+		announcement.Weights = w.drawWeights(members)
+	default:
 		return
 	}
+	total := 0
+	for _, weight := range announcement.Weights {
+		total += weight
+	}
+	announcement.ProtocolVersion = chain.ProtocolVersion3
+	announcement.BeaconPeriod = chain.BeaconPeriod(period)
+	announcement.Threshold = total - 2*((total-1)/3)
+}
+
+func (w *world) drawWeights(members []*node) []int {
 	w.counters[string(w.weighting)]++
 	weights := make([]int, len(members))
 	var honest, malicious []int
@@ -58,10 +73,7 @@ func (w *world) applyWeights(announcement *chain.Announcement, members []*node, 
 	for ; max(faultyWeight, slices.Max(weights)) > (total-1)/3; total++ {
 		weights[slices.MinFunc(honest, func(a, b int) int { return weights[a] - weights[b] })]++
 	}
-	announcement.ProtocolVersion = chain.ProtocolVersion3
-	announcement.BeaconPeriod = chain.BeaconPeriod(period)
-	announcement.Weights = weights
-	announcement.Threshold = total - 2*((total-1)/3)
+	return weights
 }
 
 // weighNodes counts a node outside the committee as 1.

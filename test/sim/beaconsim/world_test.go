@@ -22,9 +22,12 @@ const (
 // maxClockError bounds the error of a clock that counts as right.
 const maxClockError = 10 * time.Millisecond
 
+// minRetransmissionTimeout is what Linux adds to the round trip before it repeats a lone segment.
+const minRetransmissionTimeout = 200 * time.Millisecond
+
 var isTraced = flag.Bool("beaconsim.trace", false, "print epochs and faults; use it with a single seed")
 
-// world is a network of nodes, of which node i is in region i%3 and has rank i in the push tree.
+// world is a network of nodes, of which node i is by default in region i%3, and has rank i in the push tree.
 type world struct {
 	*sim.Scheduler
 	network       *sim.Network
@@ -39,6 +42,14 @@ type world struct {
 	backlogRate float64
 	// weighting selects the weights of each new epoch.
 	weighting weighting
+	// fixedWeights, unless it is nil, replaces weighting.
+	fixedWeights []int
+	// getRegionDelay returns the one-way delay between two nodes.
+	getRegionDelay func(from, to int) time.Duration
+	// lossRate is the probability that a frame needs a retransmission, which also delays the later ones on its connection.
+	lossRate float64
+	// aggregatePartialTime is the CPU time of an aggregation, per share.
+	aggregatePartialTime time.Duration
 
 	nodes  []*node
 	epochs []*chainEpoch
@@ -56,7 +67,7 @@ type world struct {
 	err      error
 }
 
-func getRegionDelay(from, to int) time.Duration {
+func getThreeRegionDelay(from, to int) time.Duration {
 	roundTripsMilliseconds := [3][3]int{{0, 90, 160}, {90, 0, 240}, {160, 240, 0}}
 	return time.Duration(roundTripsMilliseconds[from%3][to%3]) * time.Millisecond / 2
 }
@@ -66,10 +77,15 @@ func newWorld(seed uint64, counters sim.Counters, nodeCount int) *world {
 	w := &world{
 		Scheduler: sim.NewScheduler(seed), counters: counters, retainCount: 28, slowdown: 1, maxCommitTime: 10 * time.Millisecond,
 		meshByPair: map[[2]int]*connection{}, produced: map[beacon.Key]bool{},
+		getRegionDelay: getThreeRegionDelay, aggregatePartialTime: compressedAggregateTime,
 	}
 	w.network = sim.NewNetwork(w.Scheduler, sim.Conditions{
 		MinDelay: 400 * time.Microsecond, MaxDelay: 600 * time.Microsecond, ExtraDelay: func(from, to int) time.Duration {
-			return getRegionDelay(from, to) + w.nodes[from].getCPUBacklog()
+			delay := w.getRegionDelay(from, to)
+			if w.lossRate > 0 && w.DrawBool(w.lossRate) {
+				delay += 2*delay + minRetransmissionTimeout
+			}
+			return delay + w.nodes[from].getCPUBacklog()
 		},
 	})
 	for index := range nodeCount {
@@ -112,7 +128,7 @@ func (w *world) drawLinks(outboundCount int, busy []*node) {
 			}
 		}
 		w.addLink(n, slices.MinFunc(candidates, func(a, b *node) int {
-			return int(getRegionDelay(rank, a.index) - getRegionDelay(rank, b.index))
+			return int(w.getRegionDelay(rank, a.index) - w.getRegionDelay(rank, b.index))
 		}), true)
 	}
 }
