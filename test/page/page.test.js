@@ -93,6 +93,20 @@ test("the status page follows a running node", async (t) => {
     await checkLayout("running");
   });
 
+  await t.test("shows the group key and the latest round without a reload, and keeps a selection", async () => {
+    const { id } = network.validators[1];
+    assert.ok(await page.evaluate((text) => window.find(text), id), "a search does not find a healthy member");
+    await network.startNextNode();
+    await network.announceEpoch(announcement);
+    await waitForText("#ceremony-state", "succeeded");
+    const certificate = await (await fetch(`http://${network.nodes[0].api}/v1/epochs/2/certificate`)).json();
+    await waitForText("#ceremony-facts", certificate.group_key);
+    assert.ok(await countMembers(".confirmed") >= certificate.signatures.length);
+    await waitForText("#node-facts", /Latest round\d+, \d+s old/);
+    assert.equal(await page.evaluate(() => getSelection().toString()), id);
+    await checkLayout("succeeded");
+  });
+
   await t.test("stays short on a phone with 1,000 weighted members, and shows the deadline before them", async () => {
     const members = Array.from({ length: 1000 }, (_, index) => (
       { id: index.toString(16).padStart(64, "0"), weight: 1 + index % 3, connected: index % 3 > 0, dealt: index % 2 > 0 }));
@@ -110,20 +124,6 @@ test("the status page follows a running node", async (t) => {
     await checkLayout("large");
     await page.unrouteAll({ behavior: "wait" });
     await waitForText("#ceremony-facts", `${memberCount} members, `);
-  });
-
-  await t.test("shows the group key and the latest round without a reload, and keeps a selection", async () => {
-    const { id } = network.validators[1];
-    assert.ok(await page.evaluate((text) => window.find(text), id), "a search does not find a healthy member");
-    await network.startNextNode();
-    await network.announceEpoch(announcement);
-    await waitForText("#ceremony-state", "succeeded");
-    const certificate = await (await fetch(`http://${network.nodes[0].api}/v1/epochs/2/certificate`)).json();
-    await waitForText("#ceremony-facts", certificate.group_key);
-    assert.ok(await countMembers(".confirmed") >= certificate.signatures.length);
-    await waitForText("#node-facts", /Latest round\d+, \d+s old/);
-    assert.equal(await page.evaluate(() => getSelection().toString()), id);
-    await checkLayout("succeeded");
   });
 
   await t.test("opens any epoch from the list, and says that it stays there", async () => {
