@@ -12,32 +12,56 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/dkg/layout"
 )
 
-// buildDealings returns one dealing per member that is valid only for recipient, in a 500th of the time of real ones.
+// buildDealings returns one dealing per dealer, by position from 0, that is valid only for recipient, in a 500th of the time of real ones.
 // Each is a real dealing of degree 0, plus distinct higher terms whose sum is 0 at recipient.
 func buildDealings(announcement *chain.Announcement, ceremonyID chain.Hash, recipient int) ([][]byte, error) {
-	keys := make([][48]byte, len(announcement.Members))
-	keys[recipient-1] = announcement.Members[recipient-1].EncryptionKey
-	session, err := dkg.NewSession(ceremonyID, 1, keys)
+	session, err := newSession(announcement, ceremonyID, 1, recipient)
 	if err != nil {
 		return nil, err
 	}
-	dealings := make([][]byte, len(keys))
+	dealings := make([][]byte, len(announcement.Members))
 	var point bls.G1Jac
-	for index := range dealings {
+	for rank, dealer := range listDealers(announcement, ceremonyID) {
 		terms := make([]bls.G1Jac, announcement.Threshold-1)
 		for degree := range terms[1:] {
 			terms[1+degree] = *point.AddMixed(&curve.Generator)
 		}
 		commitments := bls.BatchJacobianToAffineG1(terms)
-		linearTerm := computeLinearTerm(index*(len(terms)-1), len(terms)-1, recipient)
+		linearTerm := computeLinearTerm(rank*(len(terms)-1), len(terms)-1, recipient)
 		commitments[0] = curve.ToAffine(curve.Multiply(curve.Generator, linearTerm))
 		var encoded []byte
 		for _, commitment := range commitments {
 			encoded = append(encoded, commitment.Marshal()...)
 		}
-		dealings[index] = slices.Insert(session.Deal(index+1, ceremonyID), layout.DealingSize(1, 0), encoded...)
+		dealings[dealer-1] = slices.Insert(session.Deal(dealer, ceremonyID), layout.DealingSize(1, 0), encoded...)
 	}
 	return dealings, nil
+}
+
+// newSession returns a session in which only recipient has a key.
+func newSession(announcement *chain.Announcement, ceremonyID chain.Hash, threshold, recipient int) (*dkg.Session, error) {
+	keys := make([][48]byte, len(announcement.Members))
+	keys[recipient-1] = announcement.Members[recipient-1].EncryptionKey
+	if announcement.ProtocolVersion < chain.ProtocolVersion3 {
+		return dkg.NewSession(ceremonyID, threshold, keys)
+	}
+	members := make([]dkg.Member, len(keys))
+	for index, key := range keys {
+		members[index] = dkg.Member{EncryptionKey: key, Weight: 1}
+	}
+	return dkg.NewWeightedSession(ceremonyID, threshold, members)
+}
+
+// listDealers returns the positions of the members that deal in a ceremony without faults.
+func listDealers(announcement *chain.Announcement, ceremonyID chain.Hash) []int {
+	if announcement.Dealers == chain.DealersThreshold {
+		return announcement.RankDealers(ceremonyID)[:announcement.Threshold]
+	}
+	dealers := make([]int, len(announcement.Members))
+	for index := range dealers {
+		dealers[index] = index + 1
+	}
+	return dealers
 }
 
 // computeLinearTerm returns the negated sum of (offset+k) * recipient^k, for k from 1 to termCount.

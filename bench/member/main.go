@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
@@ -24,7 +25,6 @@ import (
 )
 
 const (
-	runTimeout = 5 * time.Minute
 	// startupTime lets the member find its file confirm-takeover, because it has no gossip peer that could confirm it.
 	startupTime = 3 * time.Second
 	// The lead time lets the scripted members compute their dealings and connect.
@@ -32,14 +32,17 @@ const (
 	leadTimePerMember = 8 * time.Millisecond
 	// The first epoch is clock-paced, because no round could start it. It starts at its deadline.
 	baseCeremonyTimeout      = 5 * time.Second
-	ceremonyTimeoutPerMember = 30 * time.Millisecond
+	ceremonyTimeoutPerMember = 15 * time.Millisecond
 	// settleTime follows the first epoch's start, so that the handover does not pay for it.
 	settleTime = 2 * time.Second
 )
 
 type options struct {
 	memberCount, silentCount int
+	protocolVersion          uint
+	dealers                  string
 	commandPrefix            string
+	profileDirectory         string
 }
 
 // cost is what the member spent from an announcement to its key.
@@ -55,9 +58,12 @@ func main() {
 	flag.IntVar(&o.memberCount, "members", 150, "committee size")
 	flag.IntVar(&o.silentCount, "silent", 0, "number of members that send their dealing and nothing else in the handover")
 	flag.StringVar(&o.commandPrefix, "prefix", "", "command that executes the member, such as 'taskset -c 0'")
+	flag.UintVar(&o.protocolVersion, "version", chain.ProtocolVersion3, "protocol version, 2 or 3")
+	flag.StringVar(&o.dealers, "dealers", "", "'threshold' selects threshold dealers")
+	flag.StringVar(&o.profileDirectory, "profile", "", "existing directory for the member's CPU and heap profiles of the handover")
 	flag.Parse()
 	if flag.NArg() == 0 || o.memberCount < chain.MinCommitteeSize || o.silentCount < 0 || o.silentCount > (o.memberCount-1)/3 {
-		log.Fatal("usage: member [-members N] [-silent 0..(N-1)/3] [-prefix COMMAND] TUVARA_EXECUTABLE...")
+		log.Fatal("usage: member [-members N] [-silent 0..(N-1)/3] [-version V] [-dealers threshold] [-prefix COMMAND] [-profile DIRECTORY] TUVARA_EXECUTABLE...")
 	}
 	for _, binary := range flag.Args() {
 		first, handover, err := measureMember(binary, o)
@@ -89,7 +95,7 @@ type benchmark struct {
 func measureMember(binary string, o options) (first, handover cost, err error) {
 	ctx, cancelWithCause := context.WithCancelCause(context.Background())
 	defer cancelWithCause(nil)
-	ctx, cancel := context.WithTimeout(ctx, runTimeout)
+	ctx, cancel := context.WithTimeout(ctx, time.Minute+3*(o.computeLeadTime()+o.computeFirstTimeout()))
 	defer cancel()
 	directory, err := os.MkdirTemp("", "tuvara-member-")
 	if err != nil {
@@ -129,15 +135,37 @@ func (b *benchmark) runEpochs(ctx context.Context) (first, handover cost, err er
 	if err := errors.Join(b.processes.Start(b.member), observer.Sleep(ctx, startupTime)); err != nil {
 		return first, handover, err
 	}
-	firstTimeout := (baseCeremonyTimeout + time.Duration(b.memberCount)*ceremonyTimeoutPerMember).Truncate(time.Second)
-	if first, err = b.runEpoch(ctx, 1, firstTimeout, chain.BeaconPeriod(time.Hour), 0); err != nil {
+	if first, err = b.runEpoch(ctx, 1, b.computeFirstTimeout(), chain.BeaconPeriod(time.Hour), 0); err != nil {
 		return first, handover, err
 	}
 	if err := observer.Sleep(ctx, time.Until(first.epoch.EpochStart)+settleTime); err != nil {
 		return first, handover, err
 	}
+	var profiles errgroup.Group
+	if b.profileDirectory != "" {
+		profiles.Go(func() error { return b.saveProfile(ctx, api.ProfileCPU, 2*b.computeLeadTime()) })
+	}
 	handover, err = b.runEpoch(ctx, 2, chain.DefaultCeremonyTimeout, chain.ChainPaced, b.silentCount)
-	return first, handover, err
+	if err == nil && b.profileDirectory != "" {
+		err = b.saveProfile(ctx, "heap", 0)
+	}
+	return first, handover, errors.Join(err, profiles.Wait())
+}
+
+func (o options) computeLeadTime() time.Duration {
+	return baseLeadTime + time.Duration(o.memberCount)*leadTimePerMember
+}
+
+func (o options) computeFirstTimeout() time.Duration {
+	return (baseCeremonyTimeout + time.Duration(o.memberCount)*ceremonyTimeoutPerMember).Truncate(time.Second)
+}
+
+func (b *benchmark) saveProfile(ctx context.Context, name string, duration time.Duration) error {
+	profile, err := b.client.GetProfile(ctx, api.ProfileRequest{Name: name, Seconds: uint64(duration.Seconds())})
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(b.profileDirectory, name+".pprof"), profile, 0o600)
 }
 
 // runEpoch returns when the member has succeeded, for which it has checked its share against the public polynomial.
@@ -146,10 +174,10 @@ func (b *benchmark) runEpoch(ctx context.Context, number uint64, timeout time.Du
 	if err != nil {
 		return cost{}, err
 	}
-	start := time.Now().Add(baseLeadTime + time.Duration(b.memberCount)*leadTimePerMember).Truncate(time.Second)
+	start := time.Now().Add(b.computeLeadTime()).Truncate(time.Second)
 	draft := chain.Announcement{
 		Epoch: number, CeremonyStart: start, CeremonyDeadline: start.Add(timeout), EpochStart: start.Add(timeout),
-		ProtocolVersion: chain.ProtocolVersion2, BeaconPeriod: period,
+		ProtocolVersion: uint32(b.protocolVersion), Dealers: chain.Dealers(b.dealers), BeaconPeriod: period,
 	}
 	for _, node := range members {
 		draft.Members = append(draft.Members, node.Validator)
@@ -180,6 +208,9 @@ func (b *benchmark) runEpoch(ctx context.Context, number uint64, timeout time.Du
 	after, afterErr := b.readCPUSeconds()
 	result := cost{cpuSeconds: after - before, peakMemoryBytes: b.processes.ReadPeakMemory(b.member)}
 	result.epoch, err = b.client.GetEpoch(ctx, number)
+	if count := len(result.epoch.Disqualified); count > 0 {
+		err = fmt.Errorf("epoch %d has %d disqualified dealers, expected none", number, count)
+	}
 	return result, errors.Join(afterErr, err)
 }
 

@@ -4,6 +4,8 @@ import (
 	"os/exec"
 	"path/filepath"
 	"testing"
+
+	"github.com/tuvara-chain/tuvara/chain"
 )
 
 func TestMemberGetsBothKeysAmongScriptedPeers(t *testing.T) {
@@ -12,7 +14,7 @@ func TestMemberGetsBothKeysAmongScriptedPeers(t *testing.T) {
 		t.Fatalf("build: %v\n%s", err, output)
 	}
 	const memberCount = 31
-	first, handover, err := measureMember(binary, options{memberCount: memberCount, silentCount: 2})
+	first, handover, err := measureMember(binary, options{memberCount: memberCount, silentCount: 2, protocolVersion: chain.ProtocolVersion3})
 	if err != nil {
 		t.Fatal(err)
 	}

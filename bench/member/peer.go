@@ -5,11 +5,11 @@ import (
 	"context"
 	"log"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
@@ -26,7 +26,7 @@ const maxDelay = 200 * time.Millisecond
 type peer struct {
 	key   *keyfile.Key
 	delay time.Duration
-	conn  *transport.Conn
+	conn  atomic.Pointer[transport.Conn]
 	// current is the peer's part in the newest ceremony that has it as a member. It ignores frames of other ceremonies.
 	current atomic.Pointer[script]
 }
@@ -36,8 +36,8 @@ type script struct {
 	*peer
 	ceremonyID chain.Hash
 	shareIndex int
-	// dealing is nil once it is sent. A silent peer sends nothing after it.
-	dealing             []byte
+	start      time.Time
+	// A silent peer sends nothing after its dealing.
 	isSilent, hasSynced bool
 }
 
@@ -45,6 +45,10 @@ type script struct {
 func (b *benchmark) preparePeers(announcement *chain.Announcement, members []manifest.Node, silentCount int) (joining []*peer, _ error) {
 	ceremonyID := announcement.CeremonyID(b.network.ChainID)
 	dealings, err := buildDealings(announcement, ceremonyID, announcement.ShareIndex(b.member.ID()))
+	if err != nil {
+		return nil, err
+	}
+	session, err := newSession(announcement, ceremonyID, announcement.Threshold, 1)
 	if err != nil {
 		return nil, err
 	}
@@ -62,7 +66,20 @@ func (b *benchmark) preparePeers(announcement *chain.Announcement, members []man
 			b.peers[node.ID()] = scripted
 			joining = append(joining, scripted)
 		}
-		scripted.current.Store(&script{peer: scripted, ceremonyID: ceremonyID, shareIndex: index + 1, dealing: dealings[index], isSilent: index < silentCount})
+		current := &script{peer: scripted, ceremonyID: ceremonyID, shareIndex: index + 1, start: announcement.CeremonyStart, isSilent: index < silentCount}
+		scripted.current.Store(current)
+		if dealings[index] == nil {
+			continue
+		}
+		dealing := &ceremony.Message{Kind: ceremony.KindDealing, Body: dealings[index]}
+		if announcement.ProtocolVersion >= chain.ProtocolVersion3 {
+			parsed, err := session.ParseDealing(index+1, dealing.Body)
+			if err != nil {
+				return nil, err
+			}
+			dealing.Subject = chain.Hash(parsed.Digest())
+		}
+		current.sendMessages(current.start, dealing)
 	}
 	return joining, nil
 }
@@ -88,8 +105,10 @@ func (p *peer) connect(ctx context.Context, chainID string, member manifest.Node
 	go func() { _ = local.Run(ctx) }()
 	// The member limits the rate of handshakes.
 	for ctx.Err() == nil {
-		p.conn, err = local.Dial(ctx, transport.KindMesh, member.ID(), []string{member.PeerAddress})
+		var conn *transport.Conn
+		conn, err = local.Dial(ctx, transport.KindMesh, member.ID(), []string{member.PeerAddress})
 		if err == nil {
+			p.conn.Store(conn)
 			go p.answerFrames()
 			break
 		}
@@ -100,7 +119,7 @@ func (p *peer) connect(ctx context.Context, chainID string, member manifest.Node
 
 func (p *peer) answerFrames() {
 	for {
-		payload, err := p.conn.Receive()
+		payload, err := p.conn.Load().Receive()
 		if err != nil {
 			return
 		}
@@ -117,7 +136,7 @@ func (p *peer) answerFrames() {
 }
 
 func (s *script) answerFrame(frame *wire.CeremonyFrame) error {
-	if s.dealing == nil && s.isSilent {
+	if s.isSilent && time.Now().After(s.start) {
 		return nil
 	}
 	switch payload := frame.GetPayload().(type) {
@@ -132,26 +151,33 @@ func (s *script) answerFrame(frame *wire.CeremonyFrame) error {
 		}
 	case *wire.CeremonyFrame_Batch:
 		messages, err := ceremony.DecodeBatch(payload.Batch)
-		for _, message := range messages {
-			s.signCopy(message)
+		messages = slices.DeleteFunc(messages, func(message *ceremony.Message) bool { return message.Kind == ceremony.KindDealing })
+		if len(messages) > 0 {
+			s.sendMessages(time.Now(), messages...)
 		}
-		s.sendFrame(&wire.CeremonyFrame{Payload: &wire.CeremonyFrame_Batch{Batch: ceremony.EncodeBatch(messages)}})
 		return err
 	}
 	return nil
 }
 
-func (s *script) signCopy(message *ceremony.Message) {
-	message.Author = s.shareIndex
-	if message.Kind == ceremony.KindDealing {
-		message.Body = s.dealing
-		s.dealing = nil
+// sendMessages signs messages in this peer's name.
+func (s *script) sendMessages(sendAt time.Time, messages ...*ceremony.Message) {
+	for _, message := range messages {
+		message.Author = s.shareIndex
+		message.Sign(s.ceremonyID, s.key)
 	}
-	message.Sign(s.ceremonyID, s.key)
+	s.sendFrameAt(sendAt, &wire.CeremonyFrame{Payload: &wire.CeremonyFrame_Batch{Batch: ceremony.EncodeBatch(messages)}})
 }
 
-func (s *script) sendFrame(frame *wire.CeremonyFrame) {
+func (s *script) sendFrame(frame *wire.CeremonyFrame) { s.sendFrameAt(time.Now(), frame) }
+
+// sendFrameAt drops the frame if the peer has no connection by then, so the member's ceremony lacks it.
+func (s *script) sendFrameAt(sendAt time.Time, frame *wire.CeremonyFrame) {
 	frame.CeremonyId = s.ceremonyID[:]
-	payload, _ := proto.Marshal(&wire.MeshFrame{Payload: &wire.MeshFrame_Ceremony{Ceremony: frame}}) // It has no string field.
-	time.AfterFunc(s.delay, func() { s.conn.Send(transport.PriorityControl, payload) })
+	payload := wire.Marshal(&wire.MeshFrame{Payload: &wire.MeshFrame_Ceremony{Ceremony: frame}})
+	time.AfterFunc(time.Until(sendAt)+s.delay, func() {
+		if conn := s.conn.Load(); conn != nil {
+			conn.Send(transport.PriorityControl, payload)
+		}
+	})
 }
