@@ -12,6 +12,8 @@
 package agreement
 
 import (
+	"slices"
+
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/committee"
 )
@@ -60,6 +62,13 @@ type roundStep struct {
 	step  Step
 }
 
+// requestLevel tracks the highest round that members of a fixed weight request.
+type requestLevel struct {
+	round uint32
+	// higherWeight is that of the members that request a higher round. All requests are read only when it reaches the fixed one.
+	higherWeight committee.Weight
+}
+
 // Agreement is one member's state in one agreement.
 type Agreement struct {
 	config Config
@@ -70,6 +79,8 @@ type Agreement struct {
 	precommitWeights map[Ballot]committee.Weight
 	// voters holds the members that have prevoted any value in each round.
 	voters map[uint32]*committee.Set
+	// supportedValues holds the values that f+1 members have prevoted in one round, in the order of that event.
+	supportedValues []chain.Hash
 	// quorumRounds holds the highest round in which a value has a prevote quorum.
 	quorumRounds map[chain.Hash]uint32
 	// quorumCount is the number of ballots with a prevote quorum, and extendedRoundCount that of the rounds which they extended.
@@ -78,9 +89,9 @@ type Agreement struct {
 
 	// requestedRounds holds each member's highest round change, by position minus 1.
 	requestedRounds []uint32
-	// supportedRound is the highest round that f+1 members request, so at least one honest member.
-	supportedRound uint32
-	round          uint32
+	// supported has the highest round that f+1 members request, so at least one honest member. agreed has that of q members.
+	supported, agreed requestLevel
+	round             uint32
 
 	// isLockPossible means that this member has prevoted, or that a ballot has f+1 prevotes. A lock takes that many from
 	// honest members, who send them to all.
@@ -116,7 +127,7 @@ func (a *Agreement) Accepts(statement Statement) bool {
 	if statement.Step == StepProposal && a.isScheduled(statement.Round) && statement.Author != a.getScheduledProposer(statement.Round) {
 		return false
 	}
-	return statement.Author == a.config.Self || statement.Round <= max(a.round, a.supportedRound)+1
+	return statement.Author == a.config.Self || statement.Round <= max(a.round, a.supported.round)+1
 }
 
 // Observe adds an authenticated statement, this member's own included. The caller passes each distinct statement once.
@@ -160,7 +171,10 @@ func (a *Agreement) observePrevote(author int, ballot Ballot) {
 	hadQuorum := a.prevoteWeights[ballot] >= members.GetQuorum()
 	a.prevoteWeights[ballot] += members.GetWeight(author)
 	a.getVoters(ballot.Round).Add(author)
-	a.isLockPossible = a.isLockPossible || author == a.config.Self || a.prevoteWeights[ballot] > members.GetFaultLimit()
+	if a.prevoteWeights[ballot] > members.GetFaultLimit() && !a.IsSupported(ballot.Value) {
+		a.supportedValues = append(a.supportedValues, ballot.Value)
+	}
+	a.isLockPossible = a.isLockPossible || author == a.config.Self || len(a.supportedValues) > 0
 	if !hadQuorum && a.prevoteWeights[ballot] >= members.GetQuorum() {
 		a.quorumCount++
 		a.quorumRounds[ballot.Value] = max(a.quorumRounds[ballot.Value], ballot.Round)
@@ -176,15 +190,42 @@ func (a *Agreement) getVoters(round uint32) *committee.Set {
 }
 
 func (a *Agreement) observeRoundChange(author int, round uint32) {
-	members := a.config.Committee
-	a.requestedRounds[author-1] = max(a.requestedRounds[author-1], round)
+	previous := a.requestedRounds[author-1]
+	a.requestedRounds[author-1] = max(previous, round)
+	a.updateLevel(&a.supported, a.config.Committee.GetFaultLimit()+1, author, previous)
+	a.updateLevel(&a.agreed, a.config.Committee.GetQuorum(), author, previous)
+	a.round = max(a.round, a.agreed.round)
+}
+
+// updateLevel runs after author has replaced its request for previousRound.
+func (a *Agreement) updateLevel(level *requestLevel, weight committee.Weight, author int, previousRound uint32) {
+	if previousRound <= level.round && a.GetRequestedRound(author) > level.round {
+		level.higherWeight += a.config.Committee.GetWeight(author)
+	}
+	if level.higherWeight < weight {
+		return
+	}
 	requests := make([]committee.Sample[uint32], len(a.requestedRounds))
 	for index, requested := range a.requestedRounds {
-		requests[index] = committee.Sample[uint32]{Value: requested, Weight: members.GetWeight(index + 1)}
+		requests[index] = committee.Sample[uint32]{Value: requested, Weight: a.config.Committee.GetWeight(index + 1)}
 	}
-	a.supportedRound, _ = committee.FindHighestReached(requests, members.GetFaultLimit()+1)
-	quorumRound, _ := committee.FindHighestReached(requests, members.GetQuorum())
-	a.round = max(a.round, quorumRound)
+	level.round, _ = committee.FindHighestReached(requests, weight)
+	level.higherWeight = 0
+	for _, request := range requests {
+		if request.Value > level.round {
+			level.higherWeight += request.Weight
+		}
+	}
+}
+
+// IsSupported reports whether f+1 members have prevoted a value in one round, so at least one honest member.
+func (a *Agreement) IsSupported(value chain.Hash) bool {
+	return slices.Contains(a.supportedValues, value)
+}
+
+// ListSupportedValues returns the values for which IsSupported holds. The list only grows, and the caller must not modify it.
+func (a *Agreement) ListSupportedValues() []chain.Hash {
+	return a.supportedValues
 }
 
 // LockHighestQuorum locks the highest known prevote quorum. A member that may have lost its own precommit with its

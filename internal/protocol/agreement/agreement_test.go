@@ -368,8 +368,8 @@ func TestQuorumsCountWeight(t *testing.T) {
 	ballot := Ballot{Value: valueA}
 	m.observeAll(StepRoundChange, Ballot{Round: 5}, 4, 5, 6, 7)
 	m.observeAll(StepPrecommit, ballot, 2, 4, 5, 6, 7)
-	if _, isDecided := m.GetDecision(); isDecided || m.supportedRound != 0 {
-		t.Errorf("isDecided is %t after precommits of weight 8, and supportedRound is %d after requests of weight 4", isDecided, m.supportedRound)
+	if _, isDecided := m.GetDecision(); isDecided || m.supported.round != 0 {
+		t.Errorf("isDecided is %t after precommits of weight 8, and supportedRound is %d after requests of weight 4", isDecided, m.supported.round)
 	}
 	m.observeAll(StepRoundChange, Ballot{Round: 2}, 2, 3)
 	m.observeAll(StepPrecommit, ballot, 3)

@@ -181,7 +181,7 @@ func (a *Agreement) computeRoundEnd(hopTime time.Duration) time.Duration {
 func (a *Agreement) computeTimeoutTime() time.Duration {
 	hopTime := max(a.timer.hop.Measured, a.timer.extendedHopTime)
 	switch round := a.timer.round; {
-	case round == 0 || a.supportedRound <= round:
+	case round == 0 || a.supported.round <= round:
 	case a.isScheduled(round):
 		// f of the requests may be malicious, and one from a member that only lacks a link to the proposer.
 		hopTime = hopTime * prevoteHop / timeoutHop
@@ -209,11 +209,11 @@ func (a *Agreement) selectRoundChange(conditions Conditions) uint32 {
 			next++
 		}
 		return next
-	case requested < min(round, a.supportedRound):
+	case requested < min(round, a.supported.round):
 		// Other members may need this request to enter the round.
-		return min(round, a.supportedRound)
-	case requested < a.supportedRound && hasTimedOut && conditions.Now >= a.computeJoinTime():
-		return a.supportedRound
+		return min(round, a.supported.round)
+	case requested < a.supported.round && hasTimedOut && conditions.Now >= a.computeJoinTime():
+		return a.supported.round
 	default:
 		return 0
 	}

@@ -115,6 +115,7 @@ type Ceremony struct {
 	admission         *admission
 	sync              *transcriptsync.Syncer
 	dealings, reports *stageState
+	availability      *availability
 	verification      *verification
 	outcome           *outcome
 	outbox            outbox
@@ -136,8 +137,9 @@ func New(config Config, records []Record) (*Ceremony, error) {
 	c.peers = newPeerTable(parameters, config, &c.clock, &c.outbox)
 	c.relays = newRelayTable(c.peers, &c.outbox)
 	c.verification = newVerification(parameters, config)
+	c.availability = newAvailability(parameters)
 	lottery := newLottery(parameters, config.Key)
-	c.dealings = newStageState(StageDealings, dealingRules{c.transcript, c.verification}, config.DealingWindow, c.transcript, c.peers, lottery)
+	c.dealings = newStageState(StageDealings, dealingRules{c.transcript, c.verification, c.availability}, config.DealingWindow, c.transcript, c.peers, lottery)
 	c.reports = newStageState(StageReports, selectReportRules(c.dealings), config.ComplaintWindow, c.transcript, c.peers, lottery)
 	c.outcome = newOutcome(parameters, c.transcript, config.Key.Validator())
 	c.admission = newAdmission(c.dealings, c.reports, config.VerifySignature, c.acceptMessage)

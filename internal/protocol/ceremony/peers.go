@@ -58,6 +58,7 @@ type peerState struct {
 	hasSentFrame, wasConnected bool
 	// connectedAt is when the last connection opened. disconnectedAt is when a connection closed on which the member was not silent.
 	connectedAt, disconnectedAt time.Duration
+	lastFrameAt                 time.Duration
 	// announcementDeadline is the end of announcementGrace, which a member gets once, or 0 after its first frame.
 	announcementDeadline time.Duration
 	hadGrace             bool
@@ -161,6 +162,7 @@ func (t *peerTable) recordFrame(member int) {
 	state := &t.states[member]
 	state.lacksAnnouncement = false
 	state.hasSentFrame = true
+	state.lastFrameAt = t.clock.Monotonic
 	state.hasOpenCheck = false
 	state.announcementDeadline = 0
 }
@@ -205,6 +207,14 @@ func (t *peerTable) computeFailureTime(member int) time.Duration {
 	default:
 		return never
 	}
+}
+
+// computeSilenceEnd returns when a member that owes a message counts as failed, unless it sends any frame.
+func (t *peerTable) computeSilenceEnd(member int) time.Duration {
+	if member == t.self {
+		return never
+	}
+	return max(t.states[member].lastFrameAt, t.states[member].connectedAt) + t.getHopTime() + failureTimeout
 }
 
 // computeSuspicionTime returns when a member loses its turn as a scheduled proposer, unless it answers.

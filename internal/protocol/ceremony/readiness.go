@@ -20,6 +20,8 @@ type itemCollector struct {
 	// lastAuthor is the result of stageRules.findLastAuthor.
 	lastAuthor int
 	isReady    bool
+	// awaitedMember is the last result of findMember.
+	awaitedMember int
 
 	// quorumAt is the time of the first event with items of the required weight, once hasQuorum is set.
 	hasQuorum bool
@@ -34,7 +36,7 @@ type itemCollector struct {
 func newItemCollector(rules stageRules, window time.Duration, transcript *transcript, peers *peerTable) *itemCollector {
 	return &itemCollector{
 		rules: rules, window: window, transcript: transcript, peers: peers,
-		byAuthor: make([]*Message, peers.memberCount+1), authors: peers.committee.NewSet(),
+		byAuthor: make([]*Message, peers.memberCount+1), authors: peers.committee.NewSet(), awaitedMember: 1,
 	}
 }
 
@@ -84,36 +86,42 @@ func (c *itemCollector) updateReadiness(isUnderway bool, holdsHonestVotersValue 
 		c.quorumAt = now
 		c.livenessCheckAt = now
 	}
-	waitEnd := time.Duration(0)
-	for member := 1; member <= c.peers.memberCount && waitEnd <= now; member++ {
-		waitEnd = c.computeWaitEnd(member)
+	waitEnd := now
+	// Once an honest member has seen the returned members fail too, a value with their items could only split round 0.
+	if c.findMember(c.isAwaitedUnconditionally) || (c.findMember(c.isAwaited) && !holdsHonestVotersValue()) {
+		waitEnd = min(c.computeWaitEnd(c.awaitedMember), c.quorumAt+c.window)
 	}
-	if waitEnd > now && c.awaitsOnlyReturnedMembers() && holdsHonestVotersValue() {
-		// An honest member has seen them fail too. A value with their items could only split round 0.
-		waitEnd = now
-	}
-	waitEnd = min(waitEnd, c.quorumAt+c.window)
 	c.isReady = isUnderway || now >= waitEnd
 	if !c.isReady && now >= c.livenessCheckAt {
 		c.livenessCheckAt = now + failureTimeout/2
 		c.peers.checkLiveness(func(member int) bool {
 			isAwaitedUntilFailure := c.rules.computeWaitEnd(member, never, now) == never
-			return isAwaitedUntilFailure && c.computeWaitEnd(member) > now
+			return isAwaitedUntilFailure && c.isAwaited(member)
 		})
 	}
 	c.wakeAt = min(waitEnd, c.livenessCheckAt)
 }
 
-// awaitsOnlyReturnedMembers reports whether each awaited member was disconnected while its item was late.
-func (c *itemCollector) awaitsOnlyReturnedMembers() bool {
-	now := c.peers.clock.Monotonic
-	for member := 1; member <= c.peers.memberCount; member++ {
-		isAwaitedIfFailed := c.rules.computeWaitEnd(member, now, now) > now
-		if c.computeWaitEnd(member) > now && (isAwaitedIfFailed || c.peers.isConnectedSince(member, c.computeLateTime())) {
-			return false
+// findMember sets awaitedMember to a member that satisfies a condition, if there is one. It starts at the last result, so
+// an event reads more than one member only when the wait for that one has ended.
+func (c *itemCollector) findMember(isSelected func(member int) bool) (isFound bool) {
+	for offset := range c.peers.memberCount {
+		if member := 1 + (c.awaitedMember-1+offset)%c.peers.memberCount; isSelected(member) {
+			c.awaitedMember = member
+			return true
 		}
 	}
-	return true
+	return false
+}
+
+func (c *itemCollector) isAwaited(member int) bool {
+	return c.computeWaitEnd(member) > c.peers.clock.Monotonic
+}
+
+// isAwaitedUnconditionally excludes the returned members, which were disconnected while their items were late.
+func (c *itemCollector) isAwaitedUnconditionally(member int) bool {
+	now := c.peers.clock.Monotonic
+	return c.isAwaited(member) && (c.peers.isConnectedSince(member, c.computeLateTime()) || c.rules.computeWaitEnd(member, now, now) > now)
 }
 
 // computeWaitEnd returns until when a member's item is awaited if nothing more arrives.
@@ -135,16 +143,15 @@ func (c *itemCollector) computeLateTime() time.Duration {
 
 // holdsHonestVotersValue reports whether f+1 members have prevoted, in a leaderless round, only entries that this member holds.
 func (s *stageState) holdsHonestVotersValue() bool {
-	if len(s.fetcher.leaderlessValues) == 0 {
+	prevotes := s.transcript.byGroup[messageGroup{KindPrevote, s.stage}]
+	if len(prevotes) == 0 {
 		return false
 	}
 	ownValue := s.buildValue()
 	voters := s.committee.NewSet()
-	for _, value := range s.fetcher.leaderlessValues {
-		if value == ownValue || s.values.isValid(value) {
-			for _, holder := range s.fetcher.sources[value].holders {
-				voters.Add(holder)
-			}
+	for _, prevote := range prevotes {
+		if s.isLeaderless(prevote) && (prevote.Subject == ownValue || s.values.isValid(prevote.Subject)) {
+			voters.Add(prevote.Author)
 		}
 	}
 	return voters.ExceedsFaultLimit()

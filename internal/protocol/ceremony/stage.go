@@ -181,6 +181,11 @@ func (s *stageState) isComplete() bool {
 	return s.decidedEntries != nil
 }
 
+func (s *stageState) hasVotedInDecidingRound(member int) bool {
+	ballot, _ := s.agreement.GetDecision()
+	return s.transcript.hasStatement(KindPrevote, s.stage, ballot.Round, member) || s.transcript.hasStatement(KindPrecommit, s.stage, ballot.Round, member)
+}
+
 func (s *stageState) findDecidedEntry(author int) *Message {
 	index, isFound := slices.BinarySearchFunc(s.decidedEntries, author, compareAuthor)
 	if !isFound {

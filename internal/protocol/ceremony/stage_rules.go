@@ -37,16 +37,17 @@ type stageRules interface {
 	permitsOmission(omitted, entries []*Message, round uint32) bool
 }
 
-// dealingRules describe the first stage. Its items and entries are dealings, whatever their content.
+// dealingRules describe the first stage. Its items and entries are the available dealings, whatever their content.
 type dealingRules struct {
 	transcript   *transcript
 	verification *verification
+	availability *availability
 }
 
-func (dealingRules) isValidItem(*Message) bool                   { return true }
+func (r dealingRules) isValidItem(dealing *Message) bool         { return r.availability.isAvailable(dealing) }
 func (dealingRules) getEntryKind() Kind                          { return KindDealing }
 func (dealingRules) listEntries(items *itemCollector) []*Message { return items.listItems() }
-func (dealingRules) isValidEntry(*Message) bool                  { return true }
+func (r dealingRules) isValidEntry(dealing *Message) bool        { return r.isValidItem(dealing) }
 func (dealingRules) listEntryProofs(chain.Hash) []chain.Hash     { return nil }
 
 func (r dealingRules) getRequiredItemWeight() committee.Weight {
@@ -137,9 +138,13 @@ func (r reportItems) isValidItem(report *Message) bool {
 // would always be used up. But after a short burn, a member that lags slightly may have verified nothing yet, so it has
 // at least failureTimeout after the q-th dealing. A complaint that comes later still gives evidence and a recovery.
 // A member that was asked to deal and has no agreed dealing has failed once, and is still catching up at best.
+// One that did not vote in the first stage owes its votes, so its silence needs no liveness check.
 func (r reportItems) computeWaitEnd(author int, failureAt, lateAt time.Duration) time.Duration {
 	if author != r.transcript.self && r.dealings.findDecidedEntry(author) == nil && r.transcript.dealers.isAsked(author, r.dealings.lastDecidedAuthor) {
 		return 0
+	}
+	if !r.dealings.hasVotedInDecidingRound(author) {
+		failureAt = min(failureAt, r.dealings.peers.computeSilenceEnd(author))
 	}
 	return min(failureAt, max(lateAt, r.dealings.items.quorumAt+failureTimeout))
 }

@@ -8,6 +8,7 @@ func (c *Ceremony) advance() Output {
 		c.guard.updatePrecedence()
 		c.publisher.deal()
 		c.verification.isEnabled = c.canBurn()
+		c.availability.readSupportedValues(c.dealings)
 		c.advanceStage(c.dealings)
 		c.outcome.setVerifiedCount(c.verification.countResults())
 		c.publisher.complain()

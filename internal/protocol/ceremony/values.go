@@ -54,6 +54,10 @@ func (t *valueTable) addEntries(entries []*Message) chain.Hash {
 	return hash
 }
 
+func (t *valueTable) hasValue(hash chain.Hash) bool {
+	return t.byHash[hash] != nil
+}
+
 func (t *valueTable) getBody(hash chain.Hash) []byte {
 	return t.byHash[hash].body
 }

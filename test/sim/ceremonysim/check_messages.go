@@ -120,7 +120,11 @@ func (p *participant) checkSend(message *ceremony.Message) {
 	}
 	if p.isCorrect() {
 		p.ledger.sentWeights[getStatement(message)] += p.weights[p.member]
+		_, wasDecided := p.ledger.decisions[ceremony.StageDealings]
 		p.checkAgreement(message)
+		if value, isDecided := p.ledger.decisions[ceremony.StageDealings]; isDecided && !wasDecided {
+			p.checkRetrievability(value)
+		}
 		if message.Kind == ceremony.KindPrevote {
 			p.recordHeldItems(message.Stage)
 		}
