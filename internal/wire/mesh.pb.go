@@ -142,6 +142,7 @@ type CeremonyFrame struct {
 	//	*CeremonyFrame_FetchRequest
 	//	*CeremonyFrame_LivenessCheck
 	//	*CeremonyFrame_RelayRequest
+	//	*CeremonyFrame_DealingStatus
 	Payload       isCeremonyFrame_Payload `protobuf_oneof:"payload"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -245,6 +246,15 @@ func (x *CeremonyFrame) GetRelayRequest() *RelayRequest {
 	return nil
 }
 
+func (x *CeremonyFrame) GetDealingStatus() *DealingStatus {
+	if x != nil {
+		if x, ok := x.Payload.(*CeremonyFrame_DealingStatus); ok {
+			return x.DealingStatus
+		}
+	}
+	return nil
+}
+
 type isCeremonyFrame_Payload interface {
 	isCeremonyFrame_Payload()
 }
@@ -273,6 +283,10 @@ type CeremonyFrame_RelayRequest struct {
 	RelayRequest *RelayRequest `protobuf:"bytes,7,opt,name=relay_request,json=relayRequest,proto3,oneof"`
 }
 
+type CeremonyFrame_DealingStatus struct {
+	DealingStatus *DealingStatus `protobuf:"bytes,12,opt,name=dealing_status,json=dealingStatus,proto3,oneof"`
+}
+
 func (*CeremonyFrame_Batch) isCeremonyFrame_Payload() {}
 
 func (*CeremonyFrame_InventoryRequest) isCeremonyFrame_Payload() {}
@@ -284,6 +298,8 @@ func (*CeremonyFrame_FetchRequest) isCeremonyFrame_Payload() {}
 func (*CeremonyFrame_LivenessCheck) isCeremonyFrame_Payload() {}
 
 func (*CeremonyFrame_RelayRequest) isCeremonyFrame_Payload() {}
+
+func (*CeremonyFrame_DealingStatus) isCeremonyFrame_Payload() {}
 
 // SignedMessage is one statement of a member. docs/ceremony.md specifies the kinds and the signed bytes.
 type SignedMessage struct {
@@ -740,13 +756,13 @@ var File_mesh_proto protoreflect.FileDescriptor
 const file_mesh_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"mesh.proto\x12\ttuvara.v1\x1a\fbeacon.proto\x1a\fgossip.proto\x1a\fhealth.proto\"\xf5\x01\n" +
+	"mesh.proto\x12\ttuvara.v1\x1a\fbeacon.proto\x1a\x13dissemination.proto\x1a\fgossip.proto\x1a\fhealth.proto\"\xf5\x01\n" +
 	"\tMeshFrame\x126\n" +
 	"\bceremony\x18\x01 \x01(\v2\x18.tuvara.v1.CeremonyFrameH\x00R\bceremony\x120\n" +
 	"\x06beacon\x18\x02 \x01(\v2\x16.tuvara.v1.BeaconFrameH\x00R\x06beacon\x121\n" +
 	"\x06member\x18\b \x01(\v2\x17.tuvara.v1.MemberReportH\x00R\x06member\x12@\n" +
 	"\x0fearliest_record\x18\t \x01(\v2\x17.tuvara.v1.GossipRecordR\x0eearliestRecordB\t\n" +
-	"\apayload\"\xbd\x03\n" +
+	"\apayload\"\x80\x04\n" +
 	"\rCeremonyFrame\x12\x1f\n" +
 	"\vceremony_id\x18\x01 \x01(\fR\n" +
 	"ceremonyId\x12/\n" +
@@ -755,7 +771,8 @@ const file_mesh_proto_rawDesc = "" +
 	"\tinventory\x18\x04 \x01(\v2\x14.tuvara.v1.InventoryH\x00R\tinventory\x12>\n" +
 	"\rfetch_request\x18\x05 \x01(\v2\x17.tuvara.v1.FetchRequestH\x00R\ffetchRequest\x12A\n" +
 	"\x0eliveness_check\x18\x06 \x01(\v2\x18.tuvara.v1.LivenessCheckH\x00R\rlivenessCheck\x12>\n" +
-	"\rrelay_request\x18\a \x01(\v2\x17.tuvara.v1.RelayRequestH\x00R\frelayRequestB\t\n" +
+	"\rrelay_request\x18\a \x01(\v2\x17.tuvara.v1.RelayRequestH\x00R\frelayRequest\x12A\n" +
+	"\x0edealing_status\x18\f \x01(\v2\x18.tuvara.v1.DealingStatusH\x00R\rdealingStatusB\t\n" +
 	"\apayloadJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
 	"\"\xb3\x01\n" +
 	"\rSignedMessage\x12\x12\n" +
@@ -816,6 +833,7 @@ var file_mesh_proto_goTypes = []any{
 	(*BeaconFrame)(nil),      // 9: tuvara.v1.BeaconFrame
 	(*MemberReport)(nil),     // 10: tuvara.v1.MemberReport
 	(*GossipRecord)(nil),     // 11: tuvara.v1.GossipRecord
+	(*DealingStatus)(nil),    // 12: tuvara.v1.DealingStatus
 }
 var file_mesh_proto_depIdxs = []int32{
 	1,  // 0: tuvara.v1.MeshFrame.ceremony:type_name -> tuvara.v1.CeremonyFrame
@@ -828,11 +846,12 @@ var file_mesh_proto_depIdxs = []int32{
 	6,  // 7: tuvara.v1.CeremonyFrame.fetch_request:type_name -> tuvara.v1.FetchRequest
 	7,  // 8: tuvara.v1.CeremonyFrame.liveness_check:type_name -> tuvara.v1.LivenessCheck
 	8,  // 9: tuvara.v1.CeremonyFrame.relay_request:type_name -> tuvara.v1.RelayRequest
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	12, // 10: tuvara.v1.CeremonyFrame.dealing_status:type_name -> tuvara.v1.DealingStatus
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_mesh_proto_init() }
@@ -841,6 +860,7 @@ func file_mesh_proto_init() {
 		return
 	}
 	file_beacon_proto_init()
+	file_dissemination_proto_init()
 	file_gossip_proto_init()
 	file_health_proto_init()
 	file_mesh_proto_msgTypes[0].OneofWrappers = []any{
@@ -855,6 +875,7 @@ func file_mesh_proto_init() {
 		(*CeremonyFrame_FetchRequest)(nil),
 		(*CeremonyFrame_LivenessCheck)(nil),
 		(*CeremonyFrame_RelayRequest)(nil),
+		(*CeremonyFrame_DealingStatus)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -22,11 +22,12 @@ func NewLink(scheduler *Scheduler, megabitsPerSecond int) *Link {
 	return &Link{scheduler: scheduler, megabitsPerSecond: megabitsPerSecond}
 }
 
-func (l *Link) getQueueDelay() time.Duration { return max(0, l.emptyAt-l.scheduler.Elapsed()) }
+// GetQueueDelay returns how long a packet that arrives now waits.
+func (l *Link) GetQueueDelay() time.Duration { return max(0, l.emptyAt-l.scheduler.Elapsed()) }
 
 // enqueue returns how many of size bytes fit the queue, and the delay after which they have all passed.
 func (l *Link) enqueue(size int) (acceptedSize int, delay time.Duration) {
-	for delay = l.getQueueDelay(); acceptedSize < size && delay < maxQueueDelay; {
+	for delay = l.GetQueueDelay(); acceptedSize < size && delay < maxQueueDelay; {
 		payloadSize := min(size-acceptedSize, packetPayloadSize)
 		acceptedSize += payloadSize
 		delay += time.Duration(payloadSize+packetOverhead) * 8 * time.Microsecond / time.Duration(l.megabitsPerSecond)

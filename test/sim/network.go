@@ -101,3 +101,11 @@ func (n *Network) Heal() {
 	clear(n.sides)
 	clear(n.blocked)
 }
+
+// regionDelays holds the one-way delays in milliseconds between three regions with round trips of 90, 160 and 240 ms.
+var regionDelays = [3][3]int{{0, 45, 80}, {45, 0, 120}, {80, 120, 0}}
+
+// GetRegionDelay is a [Conditions.ExtraDelay] that spreads the nodes over three regions.
+func GetRegionDelay(from, to int) time.Duration {
+	return time.Duration(regionDelays[from%3][to%3]) * time.Millisecond
+}

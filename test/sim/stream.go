@@ -93,7 +93,7 @@ func (s *Stream) enterDownlink(sentSize, passedSize int) {
 		}
 	}
 	arrivedSize, delay := s.to.Downlink.enqueue(passedSize)
-	returnDelay := s.to.Uplink.getQueueDelay() + s.network.DrawDelay(s.to.Address, s.from.Address) + s.from.Downlink.getQueueDelay()
+	returnDelay := s.to.Uplink.GetQueueDelay() + s.network.DrawDelay(s.to.Address, s.from.Address) + s.from.Downlink.GetQueueDelay()
 	if arrivedSize == 0 {
 		s.startTimer()
 		scheduler.After((returnDelay+minRetransmissionDelay)<<s.backoffCount, func() { s.handleLoss(sentSize) })

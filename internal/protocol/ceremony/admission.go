@@ -51,6 +51,8 @@ type admission struct {
 	refused map[chain.Hash]chain.Hash
 	// refusalCounts holds the number of entries in refused by sender.
 	refusalCounts map[int]int
+	// receivedDealingCount includes the dealings that were not admitted.
+	receivedDealingCount int
 }
 
 // receivedMessage keeps the signed bytes, so that a large body is hashed once.
@@ -80,6 +82,9 @@ func (a *admission) receiveBatch(sender int, batch *wire.MessageBatch) (time.Dur
 	for index, message := range messages {
 		if err := a.validateFormat(message); err != nil {
 			return totalCost, err
+		}
+		if message.Kind == KindDealing {
+			a.receivedDealingCount++
 		}
 		received[index] = receivedMessage{message, a.buildSigningBytes(message)}
 		message.Hash = sha256.Sum256(received[index].signingBytes)

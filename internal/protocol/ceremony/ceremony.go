@@ -7,8 +7,8 @@
 // A Ceremony passes each event to its parts, which own the state: publisher what to sign, substitution whether to deal
 // for a missing dealer, signingGuard whether signing is safe,
 // admission what enters the transcript, a stageState when to agree and on what, verification the burns, outcome the
-// key and the certificates, peerTable who answers, relayTable the detours around missing links, and
-// package transcriptsync the repair of missed messages.
+// key and the certificates, peerTable who answers, relayTable the detours around missing links,
+// package dissemination the transfer of dealings, and package transcriptsync the repair of missed messages.
 //
 // Invariants, if the caller follows the contract of Output:
 //   - The member never signs two conflicting messages, and never both a confirmation and an abort.
@@ -25,6 +25,7 @@ import (
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/dkg"
+	"github.com/tuvara-chain/tuvara/internal/protocol/dissemination"
 	"github.com/tuvara-chain/tuvara/internal/protocol/standby"
 	"github.com/tuvara-chain/tuvara/internal/protocol/transcriptsync"
 	"github.com/tuvara-chain/tuvara/internal/timing"
@@ -97,7 +98,7 @@ type Envelope struct {
 	Frame      *wire.CeremonyFrame
 	// IsBulk lets other frames overtake this one.
 	IsBulk bool
-	// IsImmediate marks a frame without content, which need not wait for a sync.
+	// IsImmediate marks a frame without a signature of this member, which need not wait for a sync.
 	IsImmediate bool
 }
 
@@ -114,6 +115,7 @@ type Ceremony struct {
 	transcript        *transcript
 	admission         *admission
 	sync              *transcriptsync.Syncer
+	bodies            *dissemination.Exchange
 	dealings, reports *stageState
 	availability      *availability
 	verification      *verification
@@ -143,6 +145,7 @@ func New(config Config, records []Record) (*Ceremony, error) {
 	c.reports = newStageState(StageReports, selectReportRules(c.dealings), config.ComplaintWindow, c.transcript, c.peers, lottery)
 	c.outcome = newOutcome(parameters, c.transcript, config.Key.Validator())
 	c.admission = newAdmission(c.dealings, c.reports, config.VerifySignature, c.acceptMessage)
+	c.bodies = c.newExchange()
 	c.sync = c.newSyncer()
 	c.guard = &signingGuard{
 		parameters: parameters, clock: &c.clock, peers: c.peers, transcript: c.transcript, sync: c.sync, outcome: c.outcome,
@@ -237,6 +240,7 @@ func (c *Ceremony) setClock(now timing.Instant) {
 		c.peers.extendRedialGrace()
 	}
 	c.sync.SetTime(now.Monotonic, c.peers.getLatency())
+	c.bodies.SetTime(now.Monotonic, c.clock.getLocalLatency())
 }
 
 func (c *Ceremony) takeOutput() Output {
@@ -266,6 +270,7 @@ func (c *Ceremony) computeWakeTime() timing.Deadline {
 	}
 	if c.isParticipant() {
 		c.sync.AddDeadlines(&wake)
+		c.bodies.AddDeadlines(&wake)
 		c.dealings.addDeadlines(&wake)
 		c.reports.addDeadlines(&wake)
 		wake.ArmByNext(c.clock.Monotonic, c.guard.abortCheck.waitEnd, c.publisher.substitution.wakeAt, c.relays.update.GetTime(), c.computeProgressRecordTime())
@@ -304,6 +309,9 @@ func (c *Ceremony) acceptMessage(message *Message) {
 
 func (c *Ceremony) acceptOwnMessage(message *Message) {
 	c.insert(message)
+	if message.Kind == KindDealing {
+		c.bodies.Publish()
+	}
 	c.sync.ResetBackoff()
 }
 
@@ -323,6 +331,7 @@ func (c *Ceremony) insert(message *Message) {
 	c.reports.observeMessage(message)
 	if message.Kind == KindDealing {
 		c.verification.offerDealing(c.transcript.listByAuthor(KindDealing, message.Author))
+		c.bodies.AddDealing(message.Author)
 	}
 	if message.verdict == verdictValid {
 		c.reports.collectHeldItems()

@@ -18,10 +18,6 @@ func (c *Ceremony) HandleConnection(now timing.Instant, member int, isConnected 
 	c.setClock(now)
 	if c.isPeer(member) {
 		isFirstConnection := isConnected && !c.peers.states[member].wasConnected
-		if isFirstConnection && c.guard.hasSigned(KindDealing) && !c.guard.hasEarlierSigner && !c.dealings.isComplete() && !c.guard.isStandby {
-			// The announcement came so late that this member dealt before its mesh had formed.
-			c.outbox.sendMessages([]int{member}, c.transcript.listByAuthor(KindDealing, c.parameters.self))
-		}
 		if isFirstConnection && (c.config.ReportsMissingAnnouncement == nil || !c.config.ReportsMissingAnnouncement(member)) {
 			c.peers.awaitAnnouncement(member)
 		}
@@ -29,6 +25,7 @@ func (c *Ceremony) HandleConnection(now timing.Instant, member int, isConnected 
 			c.peers.extendRedialGrace()
 		}
 		c.peers.setConnection(member, isConnected)
+		c.bodies.SetConnection(member, isConnected)
 		c.relays.resetPeer(member)
 		c.sync.SetConnection(member, isConnected)
 		if c.selectSyncRate() != noSync || c.guard.abortCheck.step != abortNotDue {
@@ -67,7 +64,7 @@ func (c *Ceremony) dispatchFrame(sender int, frame *wire.CeremonyFrame) (time.Du
 	}
 	switch payload := frame.GetPayload().(type) {
 	case *wire.CeremonyFrame_Batch:
-		cost, err := c.admission.receiveBatch(sender, payload.Batch)
+		cost, err := c.receiveBatch(sender, payload.Batch)
 		c.relays.forwardMessages(sender)
 		if err == nil {
 			c.sync.HandleBatch(sender, payload.Batch)
@@ -86,6 +83,8 @@ func (c *Ceremony) dispatchFrame(sender int, frame *wire.CeremonyFrame) (time.Du
 		return c.answerFetch(sender, payload.FetchRequest)
 	case *wire.CeremonyFrame_RelayRequest:
 		return 0, c.relays.handleRequest(sender, payload.RelayRequest)
+	case *wire.CeremonyFrame_DealingStatus:
+		return 0, c.bodies.HandleStatus(sender, payload.DealingStatus)
 	case *wire.CeremonyFrame_LivenessCheck:
 		if payload.LivenessCheck.GetIsReply() {
 			c.peers.recordReply(sender)

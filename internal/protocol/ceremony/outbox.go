@@ -4,11 +4,12 @@ import (
 	"slices"
 
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/protocol/dissemination"
 	"github.com/tuvara-chain/tuvara/internal/wire"
 )
 
-// maxBatchBodySize bounds the bodies in one frame. It exceeds the largest dealing, which has 393 kB.
-const maxBatchBodySize = 500 << 10
+// maxBatchBodySize bounds the bodies in one frame.
+const maxBatchBodySize = dissemination.MaxBatchSize
 
 // outbox collects the effects of the current event.
 type outbox struct {

@@ -32,7 +32,7 @@ type publisher struct {
 }
 
 // sign signs, stores and broadcasts a message, unless the guard refuses it or this member already has a message in
-// its slot. It reports whether it did.
+// its slot. It reports whether it did. A dealing leaves through package dissemination instead.
 func (p *publisher) sign(unsigned Message) bool {
 	unsigned.Author = p.self
 	isReplacement := unsigned.Kind == KindRoundChange
@@ -43,7 +43,7 @@ func (p *publisher) sign(unsigned Message) bool {
 	message.Sign(p.id, p.key)
 	p.outbox.storeMessage(messagePrefix, &message)
 	p.outbox.output.MustSync = true
-	if !p.isStoredValue(&message) {
+	if !p.isStoredValue(&message) && message.Kind != KindDealing {
 		p.outbox.signedMessages = append(p.outbox.signedMessages, &message)
 	}
 	p.accept(&message)

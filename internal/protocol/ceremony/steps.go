@@ -23,6 +23,7 @@ func (c *Ceremony) advance() Output {
 		c.updateProgressAtEnd()
 		c.scheduleJobs()
 		c.advanceSync()
+		c.advanceBodies()
 	}
 	return c.takeOutput()
 }

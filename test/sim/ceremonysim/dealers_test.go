@@ -63,7 +63,7 @@ func newThresholdSimulation(seed uint64, memberCount int, profile weightProfile,
 		timeout: fullTimeout + time.Duration(seed)*time.Second,
 	}
 	s := newTimedSimulation(seed, spec, defaultTiming, counters)
-	s.network.Conditions.ExtraDelay = getRegionDelay
+	s.network.Conditions.ExtraDelay = sim.GetRegionDelay
 	return s
 }
 

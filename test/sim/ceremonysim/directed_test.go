@@ -35,20 +35,13 @@ func newTimedSimulation(seed uint64, spec committeeSpec, timing durations, count
 	return s
 }
 
-// regionDelays holds the one-way delays between three regions with round trips of 90, 160 and 240 ms.
-var regionDelays = [3][3]int{{0, 45, 80}, {45, 0, 120}, {80, 120, 0}}
-
-func getRegionDelay(from, to int) time.Duration {
-	return time.Duration(regionDelays[from%3][to%3]) * time.Millisecond
-}
-
 func newRegionalSimulation(seed uint64) *simulation {
 	memberCount := 13
 	if *largeFlag {
 		memberCount = 150
 	}
 	s := newStableSimulation(seed, memberCount, sim.Counters{})
-	s.network.Conditions.ExtraDelay = getRegionDelay
+	s.network.Conditions.ExtraDelay = sim.GetRegionDelay
 	return s
 }
 

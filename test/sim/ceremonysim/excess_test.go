@@ -158,7 +158,7 @@ var excessScenarios = []excessScenario{
 
 func measureExcess(t *testing.T, scenario excessScenario, workerCount int, burn time.Duration) measurement {
 	s := newStableSimulation(0, *excessSizeFlag, sim.Counters{})
-	s.network.Conditions.ExtraDelay = getRegionDelay
+	s.network.Conditions.ExtraDelay = sim.GetRegionDelay
 	s.timing.workerCount, s.timing.burn = workerCount, burn
 	for _, n := range s.nodes {
 		n.burn = burn

@@ -63,7 +63,7 @@ func (m measurement) checkLotteries() error {
 // sendFromNearest sends through the malicious member with the shortest delay to each recipient.
 func (l *lotteryAttack) sendFromNearest(recipients []int, messages ...*ceremony.Message) {
 	for _, recipient := range recipients {
-		getDelay := func(a attack) time.Duration { return getRegionDelay(a.address, l.getNode(recipient).address) }
+		getDelay := func(a attack) time.Duration { return sim.GetRegionDelay(a.address, l.getNode(recipient).address) }
 		nearest := slices.MinFunc(l.attacks, func(a, b attack) int { return cmp.Compare(getDelay(a), getDelay(b)) })
 		nearest.sendMessages([]int{recipient}, messages...)
 	}
@@ -165,9 +165,13 @@ func TestSecondDealingAtWinnerAloneFailsNoLottery(t *testing.T) {
 }
 
 func TestHiddenLocksFailNoLotteryOnSlowDisks(t *testing.T) {
-	result := measureLotteryAttack(0, sim.Counters{}, "slow_commit=200ms,slow_commit.on=all", (*lotteryAttack).hideLocks)
-	require.NoError(t, result.violation)
-	require.KnownBug(t, "K16", result.checkLotteries())
+	var firstFailure error
+	for seed := uint64(0); seed < 16 && firstFailure == nil; seed++ {
+		result := measureLotteryAttack(seed, sim.Counters{}, "slow_commit=200ms,slow_commit.on=all", (*lotteryAttack).hideLocks)
+		require.NoError(t, result.violation)
+		firstFailure = result.checkLotteries()
+	}
+	require.KnownBug(t, "K16", firstFailure)
 }
 
 func TestDistantMemberFailsNoLottery(t *testing.T) {

@@ -22,7 +22,7 @@ func TestDecoyVotersDoNotHideWhatOneMemberRequires(t *testing.T) {
 		sim.RunSeeds(t, sim.SeedRange{Count: 6}, func(seed uint64, counters sim.Counters) error {
 			spec := committeeSpec{protocolVersion: base.protocolVersion, memberCount: base.memberCount, timeout: fullTimeout + time.Duration(seed)*time.Second}
 			s := newTimedSimulation(seed, spec, defaultTiming, counters)
-			s.network.Conditions.ExtraDelay = getRegionDelay
+			s.network.Conditions.ExtraDelay = sim.GetRegionDelay
 			splitter := &roundSplitter{planSetup: &planSetup{simulation: s, plan: plan{}}, reserves: map[ceremony.Stage][]*ceremony.Message{}}
 			splitter.faulty = s.listFirstProposers(ceremony.StageReports)
 			splitter.orderHonestMembers()

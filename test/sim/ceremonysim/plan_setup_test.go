@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
+	"github.com/tuvara-chain/tuvara/test/sim"
 )
 
 // scriptChoices lets a plan add strategies that forge content. It omits those that change an honest member's speed.
@@ -138,9 +139,9 @@ func (s *planSetup) configureHonestMachines() {
 	distant, delay := s.getNode(s.honest[len(s.honest)-1]).address, s.plan.getDuration("slow_link")
 	s.network.Conditions.ExtraDelay = func(from, to int) time.Duration {
 		if from == distant || to == distant {
-			return getRegionDelay(from, to) + delay
+			return sim.GetRegionDelay(from, to) + delay
 		}
-		return getRegionDelay(from, to)
+		return sim.GetRegionDelay(from, to)
 	}
 }
 

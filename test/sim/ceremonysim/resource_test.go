@@ -50,7 +50,7 @@ func combineScenarios(scenarios ...loadScenario) loadScenario {
 // useSeparateMachines models virtual machines in three regions, whose tunnels, kernel and steal time take the rest of each core.
 func useSeparateMachines(s *simulation) {
 	const usableCoreFraction = 0.6
-	s.network.Conditions.ExtraDelay = getRegionDelay
+	s.network.Conditions.ExtraDelay = sim.GetRegionDelay
 	for _, n := range s.nodes {
 		n.hardware.cores = sim.NewCores(s.Scheduler, usableCoreFraction)
 	}

@@ -33,7 +33,7 @@ func TestReturningDealersCostNoHealthyDealer(t *testing.T) {
 	var timesToKey []time.Duration
 	counters := sim.RunSeeds(t, sim.SeedRange{Count: 20}, func(seed uint64, counters sim.Counters) error {
 		s := newStableSimulation(seed, *excessSizeFlag, counters)
-		s.network.Conditions.ExtraDelay = getRegionDelay
+		s.network.Conditions.ExtraDelay = sim.GetRegionDelay
 		s.timing.burn = 0
 		interrupted, longest := s.listLastProposers(1+s.Rand.IntN(s.faultLimit)), s.DrawDuration(1500*time.Millisecond, 5*time.Second)
 		healthy := s.selectNodes(func(n *node) bool { return !slices.Contains(interrupted, n) })

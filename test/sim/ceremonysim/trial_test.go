@@ -113,7 +113,7 @@ func runTrial(t trial) trialResult {
 
 // checkDelayBound checks G12.
 func (s *simulation) checkDelayBound(measured measurement, extraDelay time.Duration) {
-	roundTrip, commitTime := 2*(getRegionDelay(1, 2)+s.timing.maxDelay+extraDelay), s.timing.commitLatency
+	roundTrip, commitTime := 2*(sim.GetRegionDelay(1, 2)+s.timing.maxDelay+extraDelay), s.timing.commitLatency
 	for _, n := range s.nodes {
 		commitTime = max(commitTime, n.commitLatency)
 	}

@@ -1,0 +1,48 @@
+package ceremony
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/internal/protocol/dissemination"
+	"github.com/tuvara-chain/tuvara/internal/wire"
+)
+
+func (c *Ceremony) newExchange() *dissemination.Exchange {
+	return dissemination.New(dissemination.Config{
+		Self: c.parameters.self, PeerOrder: c.peers.uniformOrder, DealingSize: c.parameters.session.DealingSize(),
+		MayHaveLegacyPeers: !c.parameters.hasDealingDigests(), IsMissing: c.admission.isMissing, IsBacklogged: c.peers.isBacklogged,
+	})
+}
+
+// receiveBatch admits a batch, and tells the exchange what it held.
+func (c *Ceremony) receiveBatch(sender int, batch *wire.MessageBatch) (time.Duration, error) {
+	countHeld := func() int { return len(c.transcript.byGroup[messageGroup{kind: KindDealing}]) }
+	heldCount, receivedCount := countHeld(), c.admission.receivedDealingCount
+	cost, err := c.admission.receiveBatch(sender, batch)
+	c.bodies.HandleBatch(sender, dissemination.Batch{
+		FetchID: batch.GetFetchId(), UnansweredCount: int(min(batch.GetUnansweredCount(), MaxBatchLength)),
+		DealingCount: c.admission.receivedDealingCount - receivedCount, NewCount: countHeld() - heldCount,
+	})
+	return cost, err
+}
+
+func (c *Ceremony) advanceBodies() {
+	output := c.bodies.Advance(c.selectSyncRate() != noSync)
+	for _, frame := range output.Frames {
+		c.outbox.send(Envelope{Recipients: []int{frame.Recipient}, Frame: frame.Frame, IsImmediate: true})
+	}
+	for _, transfer := range output.Transfers {
+		dealings := make([]*Message, len(transfer.Dealers))
+		for index, dealer := range transfer.Dealers {
+			dealings[index] = c.transcript.listByAuthor(KindDealing, dealer)[0]
+		}
+		batch := EncodeBatch(dealings)
+		batch.FetchId = transfer.FetchID
+		c.outbox.send(Envelope{
+			Recipients: transfer.Recipients, Frame: &wire.CeremonyFrame{Payload: &wire.CeremonyFrame_Batch{Batch: batch}},
+			// Only this member's own signature must be on its disk first.
+			IsBulk: len(dealings) > 0, IsImmediate: !slices.Contains(transfer.Dealers, c.parameters.self),
+		})
+	}
+}

@@ -1,0 +1,248 @@
+// Package dissemination moves the dealings of a ceremony between its members: in the first delivery, around missing links
+// and after a restart. It knows dealings only by their dealers and hashes, and has no I/O or clock.
+//
+// Members tell each other whose dealings they hold, and each requests what it lacks from any holder. One window for each
+// direction of a member's link bounds the bytes in flight.
+//
+// Invariants:
+//   - A dealing that a connected honest peer holds is requested until it arrives, if it is its dealer's first or named by WantHashes.
+//   - A dealing is requested from one peer at a time, until requests time out. One budget bounds the duplicates.
+//   - A peer has at most one request and one upload in flight, and a connection is served a bounded number of dealings.
+//   - An event costs no work for each member, unless it concerns that many dealings or frees a failed request.
+package dissemination
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/timing"
+	"github.com/tuvara-chain/tuvara/internal/wire"
+)
+
+const (
+	// MaxBatchSize bounds the bodies in one frame. It exceeds the largest dealing, which has 393 kB.
+	MaxBatchSize = 500 << 10
+	// maxBatchLength bounds the dealings in one request.
+	maxBatchLength = 256
+	// firstBatchSize bounds the first transfer between two members. Each next one may be twice as large.
+	firstBatchSize = 32 << 10
+	// maxPushedSize bounds the bytes that a member receives unasked. It covers 170 members.
+	maxPushedSize = 2 << 20
+
+	// firstRequestID separates these requests from the other fetches of a ceremony.
+	firstRequestID = 1 << 63
+	// minGreetingInterval limits the answers to one peer's greetings.
+	minGreetingInterval = time.Second
+)
+
+// Config describes a ceremony. Members are identified by positions, from 1.
+type Config struct {
+	Self int
+	// PeerOrder is a secret permutation of all members.
+	PeerOrder   []int
+	DealingSize int
+	// MayHaveLegacyPeers means that a peer may lack DealingStatus. It then pushes its dealing, and expects a push.
+	MayHaveLegacyPeers bool
+	// IsMissing reports whether the dealing with a hash is worth fetching.
+	IsMissing func(chain.Hash) bool
+	// IsBacklogged reports whether the send queue to a member is so long that its requests get no answer.
+	IsBacklogged func(member int) bool
+}
+
+// Output lists what to send after one event, in this order.
+type Output struct {
+	// Frames carry timestamps, so they must not wait for a commit or behind dealings.
+	Frames    []Frame
+	Transfers []Transfer
+}
+
+// Frame is a small frame for one member. It lacks the ceremony's ID.
+type Frame struct {
+	Recipient int
+	Frame     *wire.CeremonyFrame
+}
+
+// Transfer is a MessageBatch with one dealing of each of Dealers, which may be empty.
+type Transfer struct {
+	Recipients, Dealers []int
+	FetchID             uint64
+}
+
+// Batch describes a received MessageBatch.
+type Batch struct {
+	FetchID         uint64
+	UnansweredCount int
+	// DealingCount is the number of its dealings, of which NewCount were admitted.
+	DealingCount, NewCount int
+}
+
+// Exchange is not safe for concurrent use. The caller calls SetTime before each event, and Advance after it.
+type Exchange struct {
+	table      *peerTable
+	advertiser advertiser
+	uploader   uploader
+	downloader downloader
+	isActive   bool
+}
+
+// New returns an Exchange without connections or dealings.
+func New(config Config) *Exchange {
+	memberCount := len(config.PeerOrder)
+	table := &peerTable{Config: config, held: newDealerSet(memberCount), peers: make([]*peer, memberCount+1), orderIndexes: make([]int, memberCount+1)}
+	for index, member := range config.PeerOrder {
+		table.peers[member] = &peer{member: member}
+		table.orderIndexes[member] = index
+	}
+	return &Exchange{
+		table:      table,
+		advertiser: advertiser{peerTable: table},
+		uploader:   uploader{peerTable: table, window: newWindow(config.DealingSize)},
+		downloader: downloader{
+			missingTable: &missingTable{peerTable: table, dealings: make([]missingDealing, memberCount+1), excluded: newDealerSet(memberCount)},
+			window:       newWindow(config.DealingSize),
+			hashes:       hashTable{attempts: map[chain.Hash]attempts{}},
+		},
+	}
+}
+
+// SetTime sets the monotonic time, and the delay that this machine adds to a message, by which timeouts grow.
+func (e *Exchange) SetTime(now, localLatency time.Duration) {
+	e.table.now = now
+	e.table.localLatency = localLatency
+}
+
+// SetConnection reports that the connection to another member opened or was replaced, or that it closed.
+func (e *Exchange) SetConnection(member int, isConnected bool) {
+	old := e.table.peers[member]
+	if old.isConnected {
+		old.isConnected = false
+		e.downloader.removeSource(old)
+		e.uploader.removeQueued(old)
+		e.uploader.removeSent(old)
+		e.advertiser.ungreeted = removeElement(e.advertiser.ungreeted, old)
+	}
+	e.table.peers[member] = &peer{member: member, isConnected: isConnected}
+	if isConnected {
+		e.advertiser.ungreeted = append(e.advertiser.ungreeted, e.table.peers[member])
+	}
+}
+
+// AddDealing reports that this member holds a dealing of dealer, and can serve it.
+func (e *Exchange) AddDealing(dealer int) {
+	if !e.table.held.contains(dealer) {
+		e.downloader.addHeld(dealer)
+		e.advertiser.scheduleOffers()
+	}
+}
+
+// Publish starts the delivery of this member's own dealing, after AddDealing.
+func (e *Exchange) Publish() { e.uploader.publish() }
+
+// WantHashes names dealings that a connected member holds. A hash may be any key that a FetchRequest accepts.
+func (e *Exchange) WantHashes(holder int, hashes []chain.Hash) {
+	if p := e.table.peers[holder]; p.isConnected {
+		e.downloader.hashes.addHashes(p, hashes, wantedPerMember*len(e.table.PeerOrder), e.table.IsMissing)
+	}
+}
+
+// HasWantedHashes reports whether a holder has yet to answer for a missing hash of WantHashes.
+func (e *Exchange) HasWantedHashes(holder int) bool {
+	return e.table.peers[holder].wantedHashes.trim(e.table.IsMissing)
+}
+
+// HandleStatus takes another member's status. An honest member never causes an error.
+func (e *Exchange) HandleStatus(sender int, status *wire.DealingStatus) error {
+	table, p := e.table, e.table.peers[sender]
+	claimed, isValid := decodeDealerSet(status.GetHeldDealers(), len(table.PeerOrder))
+	if !isValid {
+		return fmt.Errorf("held_dealers of %d bytes names a position above %d", len(status.GetHeldDealers()), len(table.PeerOrder))
+	}
+	requested, err := e.decodeRequest(status)
+	if err != nil || !p.isConnected {
+		return err
+	}
+	e.measureDelays(p, status)
+	if p.held == nil {
+		e.advertiser.scheduleOffers()
+	}
+	e.downloader.handleHoldings(p, claimed, status.GetHasPendingPush())
+	if status.GetIsAcknowledgement() {
+		e.uploader.handleAcknowledgement(p)
+	}
+	if len(requested) > 0 && !table.IsBacklogged(sender) {
+		e.uploader.queueUpload(p, requested, status.GetRequestId())
+	}
+	if status.GetIsGreeting() && table.now >= p.nextGreetingAt {
+		// The peer dropped this member's own greeting if it lacked the announcement then.
+		p.nextGreetingAt = table.now + minGreetingInterval
+		table.queueStatus(p)
+	}
+	return nil
+}
+
+func (e *Exchange) decodeRequest(status *wire.DealingStatus) (dealers []int, _ error) {
+	requested, memberCount := status.GetRequestedDealers(), len(e.table.PeerOrder)
+	if len(requested) > 0 && (len(requested) > maxBatchLength || status.GetRequestId() == 0) {
+		return nil, fmt.Errorf("request %d names %d dealers, expected an id and at most %d", status.GetRequestId(), len(requested), maxBatchLength)
+	}
+	for _, dealer := range requested {
+		if dealer == 0 || dealer > uint32(memberCount) {
+			return nil, fmt.Errorf("requested dealer is %d, expected 1 to %d", dealer, memberCount)
+		}
+		dealers = append(dealers, int(dealer))
+	}
+	return dealers, nil
+}
+
+func (e *Exchange) measureDelays(p *peer, status *wire.DealingStatus) {
+	// The limit keeps differences of timestamps from overflowing.
+	const maxTimestamp = math.MaxInt64 / 4 / uint64(time.Microsecond)
+	sentAt := time.Duration(min(status.GetSentAt(), maxTimestamp)) * time.Microsecond
+	p.unreportedDelay, p.hasUnreportedDelay = p.delay.measureQueueDelay(sentAt, e.table.now)
+	if p.hasUnreportedDelay {
+		e.downloader.window.queueDelays.add(p.unreportedDelay)
+	}
+	if status.QueueDelay != nil {
+		e.uploader.window.queueDelays.add(time.Duration(status.GetQueueDelay()) * time.Microsecond)
+	}
+}
+
+// HandleBatch takes every batch of another member, after AddDealing for its new dealings.
+func (e *Exchange) HandleBatch(sender int, batch Batch) {
+	if p := e.table.peers[sender]; p.isConnected {
+		e.downloader.handleBatch(p, batch)
+	}
+}
+
+// Advance returns what is due. Unless isActive, this member only answers its peers and fetches the hashes of WantHashes.
+func (e *Exchange) Advance(isActive bool) Output {
+	e.isActive = isActive
+	e.downloader.advance(isActive)
+	e.uploader.advance()
+	if isActive {
+		e.advertiser.sendGreetings()
+		e.advertiser.sendOffers(e.uploader.isBusy())
+	}
+	return e.table.takeOutput()
+}
+
+// AddDeadlines adds the times at which Advance has work without another event.
+func (e *Exchange) AddDeadlines(wake *timing.Deadline) {
+	e.downloader.addDeadlines(wake)
+	e.uploader.addDeadlines(wake)
+	if e.isActive {
+		wake.Merge(e.advertiser.nextOffer)
+	}
+}
+
+// IsObtainable reports whether this member lacks a dealing of dealer that a connected peer claims to hold, unless that peer
+// has failed to deliver. The claim is not signed, so it may only delay a step.
+func (e *Exchange) IsObtainable(dealer int) bool { return e.downloader.isObtainable(dealer) }
+
+// CountObtainable returns the number of dealers for which IsObtainable holds.
+func (e *Exchange) CountObtainable() int { return e.downloader.obtainableCount }
+
+// GetProgressTime returns the monotonic time at which the last new dealing arrived.
+func (e *Exchange) GetProgressTime() time.Duration { return e.downloader.progressAt }

@@ -1,0 +1,102 @@
+package dissemination
+
+import (
+	"math"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tuvara-chain/tuvara/internal/wire"
+)
+
+// maxReportAge keeps a queue delay that no longer describes the link from being reported.
+const maxReportAge = time.Second
+
+// peer is the state of one connection.
+type peer struct {
+	member      int
+	isConnected bool
+	// held is what the peer claims to hold. It is nil before its first status.
+	held dealerSet
+	// advertisedCount is the number of dealers in this member's last status.
+	advertisedCount int
+	// nextGreetingAt limits the greetings that this member answers.
+	nextGreetingAt time.Duration
+
+	delay delayMeter
+	// unreportedDelay is the queue delay of the peer's last status, if hasUnreportedDelay.
+	unreportedDelay    time.Duration
+	hasUnreportedDelay bool
+
+	sourceState
+	recipientState
+	// status is the frame that the current event sends to the peer, or nil.
+	status *wire.DealingStatus
+}
+
+func (p *peer) holds(dealer int) bool { return p.held != nil && p.held.contains(dealer) }
+
+// peerTable holds what the parts of an Exchange share: the time, the dealings held at both ends of each connection, and the
+// frames of the current event.
+type peerTable struct {
+	Config
+	now, localLatency time.Duration
+	held              dealerSet
+	heldCount         int
+	// peers is indexed by position. A new connection has a new peer.
+	peers []*peer
+	// orderIndexes holds each position's index in PeerOrder.
+	orderIndexes []int
+
+	output Output
+	// addressed holds the peers with a status.
+	addressed []*peer
+}
+
+// isLegacy reports whether a peer may run a release that has no DealingStatus.
+func (t *peerTable) isLegacy(p *peer) bool { return t.MayHaveLegacyPeers && p.held == nil }
+
+// isPushCommittee reports whether the dealings are so small that each dealer sends its own unasked, which saves a round trip.
+func (t *peerTable) isPushCommittee() bool { return len(t.PeerOrder)*t.DealingSize <= maxPushedSize }
+
+// countPerBatch returns how many dealings fit into size bytes and one frame, and at least 1.
+func (t *peerTable) countPerBatch(size int) int {
+	return max(1, min(min(size, MaxBatchSize)/t.DealingSize, maxBatchLength))
+}
+
+// queueStatus returns the status that the current event sends to a peer.
+func (t *peerTable) queueStatus(p *peer) *wire.DealingStatus {
+	if p.status == nil {
+		p.status = &wire.DealingStatus{}
+		t.addressed = append(t.addressed, p)
+	}
+	return p.status
+}
+
+func (t *peerTable) queueFrame(p *peer, frame *wire.CeremonyFrame) {
+	t.output.Frames = append(t.output.Frames, Frame{Recipient: p.member, Frame: frame})
+}
+
+func (t *peerTable) takeOutput() Output {
+	var heldDealers []byte
+	if len(t.addressed) > 0 {
+		heldDealers = t.held.encode()
+	}
+	for _, p := range t.addressed {
+		status := p.status
+		p.status = nil
+		status.HeldDealers = heldDealers
+		status.SentAt = uint64(t.now.Microseconds())
+		status.HasPendingPush = p.hasPendingPush
+		if p.hasUnreportedDelay && t.now-p.delay.updatedAt < maxReportAge {
+			status.QueueDelay = proto.Uint32(uint32(min(p.unreportedDelay.Microseconds(), math.MaxUint32)))
+		}
+		p.hasUnreportedDelay = false
+		p.advertisedCount = t.heldCount
+		t.queueFrame(p, &wire.CeremonyFrame{Payload: &wire.CeremonyFrame_DealingStatus{DealingStatus: status}})
+	}
+	output := t.output
+	t.output = Output{}
+	t.addressed = t.addressed[:0]
+	return output
+}

@@ -1,0 +1,109 @@
+package dissemination
+
+import (
+	"math/bits"
+	"slices"
+	"time"
+)
+
+const (
+	// targetQueueDelay is the queue that dealings keep on this member's link. Rounds and votes wait behind it.
+	targetQueueDelay = 40 * time.Millisecond
+	// idleQueueDelay is a queue delay that shows an idle link.
+	idleQueueDelay = 10 * time.Millisecond
+	// initialWindowSize fills a link of 25 Mbit/s for one round trip of 160 ms.
+	initialWindowSize = 512 << 10
+	minWindowSize     = 32 << 10
+	// minControlLatency limits the gain of the control loop if the peers are near.
+	minControlLatency = 100 * time.Millisecond
+	// maxGrowthLatency bounds the queue even if peers report false delays.
+	maxGrowthLatency = 2 * time.Second
+
+	// responseTimeout exceeds the longest round trip together with maxUploadWait.
+	responseTimeout = 500 * time.Millisecond
+	// A cold TCP connection sends initialCongestionWindow bytes in its first round trip, and twice as many in each next one.
+	initialCongestionWindow = 14 << 10
+	longRoundTrip           = 250 * time.Millisecond
+
+	sampleCount = 8
+	// maxClockDriftRatio is the time in which two monotonic clocks may drift apart by one unit.
+	maxClockDriftRatio = 5000
+)
+
+// sampleRing holds the last sampleCount durations. Missing ones count as 0.
+type sampleRing struct {
+	samples   [sampleCount]time.Duration
+	nextIndex int
+}
+
+func (r *sampleRing) add(sample time.Duration) {
+	r.samples[r.nextIndex] = sample
+	r.nextIndex = (r.nextIndex + 1) % sampleCount
+}
+
+// getRanked returns the sample that rank others precede in ascending order.
+func (r *sampleRing) getRanked(rank int) time.Duration {
+	sorted := r.samples
+	slices.Sort(sorted[:])
+	return sorted[rank]
+}
+
+// window bounds the bytes in flight in one direction of this member's link, over all peers. TCP cannot: hundreds of
+// connections that each send their initial window overflow any router's queue.
+//
+// The window follows the link's queue delay. A sample is the extra time that a small frame took, which includes the queue
+// at the other end. So the estimate is a low quantile of the samples from several peers.
+type window struct {
+	size, usedSize, minSize int
+	queueDelays, latencies  sampleRing
+}
+
+func newWindow(dealingSize int) window {
+	minSize := max(minWindowSize, 2*dealingSize)
+	return window{size: max(initialWindowSize, minSize), minSize: minSize}
+}
+
+func (w *window) hasRoom() bool { return w.usedSize < w.size }
+
+func (w *window) getMedianLatency() time.Duration { return w.latencies.getRanked(sampleCount / 2) }
+
+// adjust resizes the window after a transfer of size bytes, before those are released. A window's worth of transfers changes
+// the queue by about its distance from the target, and at most doubles or halves the window.
+func (w *window) adjust(size int, latency time.Duration) {
+	queueDelay := w.queueDelays.getRanked(sampleCount / 4)
+	change := size
+	if queueDelay > idleQueueDelay {
+		scale := max(w.getMedianLatency(), minControlLatency)
+		change = int(int64(size) * int64(max(targetQueueDelay-queueDelay, -scale/2)) / int64(scale))
+	}
+	if change < 0 || (2*w.usedSize >= w.size && latency < maxGrowthLatency) {
+		w.resize(change)
+	}
+}
+
+func (w *window) resize(change int) { w.size = max(w.size+change, w.minSize) }
+
+// computeTimeout returns the time in which a peer answers with size bytes. It follows this member's other transfers, so a
+// shortage that delays them all repeats none.
+func (w *window) computeTimeout(size int) time.Duration {
+	slowStartRounds := bits.Len(uint(size / initialCongestionWindow))
+	return responseTimeout + time.Duration(slowStartRounds)*longRoundTrip + 2*w.getMedianLatency()
+}
+
+// delayMeter measures how much longer than the fastest one a peer's frames take. It needs no synchronized clocks.
+type delayMeter struct {
+	// baseDelay is the lowest difference between the two clocks, as of updatedAt.
+	baseDelay, updatedAt time.Duration
+	hasSample            bool
+}
+
+// measureQueueDelay returns false for the first frame, which only sets the base.
+func (m *delayMeter) measureQueueDelay(sentAt, now time.Duration) (time.Duration, bool) {
+	delay, hadSample := now-sentAt, m.hasSample
+	baseDelay := delay
+	if hadSample {
+		baseDelay = min(delay, m.baseDelay+(now-m.updatedAt)/maxClockDriftRatio)
+	}
+	*m = delayMeter{baseDelay: baseDelay, updatedAt: now, hasSample: true}
+	return delay - baseDelay, hadSample
+}

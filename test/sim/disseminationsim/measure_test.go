@@ -1,0 +1,63 @@
+package disseminationsim
+
+import (
+	"flag"
+	"testing"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/test/sim"
+)
+
+var measureFlag = flag.Bool("sim.measure", false, "run TestMeasure, which prints the rows of docs/dissemination.md")
+
+var (
+	thinLinks   = limitLinks(4, 1, 25, 25)
+	thinUplinks = limitLinks(4, 1, 10, fastMegabits)
+)
+
+var measuredRows = []struct {
+	name        string
+	memberCount int
+	scenarios   []scenario
+}{
+	{"150_healthy", 150, []scenario{useRegions}},
+	{"150_loss", 150, []scenario{useRegions, losePackets}},
+	{"150_far", 150, []scenario{separateAll}},
+	{"150_stop", 150, []scenario{useRegions, stopThird(5 * time.Millisecond)}},
+	{"150_uplinks_2", 150, []scenario{limitLinks(1, 1, 2, fastMegabits)}},
+	{"150_links_2", 150, []scenario{useRegions, limitLinks(1, 1, 2, 2)}},
+	{"150_few_links_2", 150, []scenario{useRegions, limitLinks(10, 1, 2, 2)}},
+	{"150_closed_ports", 150, []scenario{closePorts}},
+	{"512_healthy", 512, []scenario{useRegions}},
+	{"512_thin_links", 512, []scenario{useRegions, thinLinks}},
+	{"512_thin_links_shared", 512, []scenario{useRegions, limitLinks(4, 8, 25, 25)}},
+	{"512_thin_links_far", 512, []scenario{separateAll, thinLinks}},
+	{"512_thin_links_stop", 512, []scenario{useRegions, thinLinks, stopThird(300 * time.Millisecond)}},
+	{"512_thin_links_restart", 512, []scenario{useRegions, thinLinks, restartAll}},
+	{"512_thin_uplinks", 512, []scenario{useRegions, thinUplinks}},
+	{"512_attack_silent", 512, []scenario{useRegions, thinUplinks, silentSources}},
+	{"512_attack_refusing", 512, []scenario{useRegions, thinUplinks, refusingSources}},
+	{"512_attack_slow", 512, []scenario{useRegions, thinUplinks, slowSources}},
+	{"512_attack_betraying", 512, []scenario{useRegions, thinUplinks, betrayingSources}},
+	{"512_attack_idle_delays", 512, []scenario{useRegions, thinLinks, reportFalseDelays(0)}},
+	{"512_attack_long_delays", 512, []scenario{useRegions, thinLinks, reportFalseDelays(time.Second)}},
+	{"512_attack_greedy", 512, []scenario{useRegions, thinUplinks, greedyPeers(true)}},
+	{"512_attack_unacknowledged", 512, []scenario{useRegions, thinUplinks, greedyPeers(false)}},
+	{"1000_healthy", 1000, []scenario{useRegions}},
+	{"1000_restart", 1000, []scenario{useRegions, restartAll}},
+}
+
+func TestMeasure(t *testing.T) {
+	if !*measureFlag {
+		t.Skip("needs -sim.measure")
+	}
+	for _, row := range measuredRows {
+		t.Run(row.name, func(t *testing.T) {
+			t.Parallel()
+			sim.RunSeeds(t, sim.SeedRange{Count: 1}, func(seed uint64, _ sim.Counters) error {
+				t.Logf("%-26s seed %d: %s", row.name, seed, newSimulation(seed, row.memberCount, row.scenarios...).run())
+				return nil
+			})
+		})
+	}
+}

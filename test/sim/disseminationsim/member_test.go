@@ -1,0 +1,179 @@
+package disseminationsim
+
+import (
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/protocol/dissemination"
+	"github.com/tuvara-chain/tuvara/internal/timing"
+	"github.com/tuvara-chain/tuvara/internal/wire"
+	"github.com/tuvara-chain/tuvara/test/sim"
+)
+
+const (
+	// frameOverhead covers the ceremony's ID and the framing, and messageOverhead a dealing's subject and signature.
+	frameOverhead, messageOverhead = 45, 110
+	acknowledgementTimeout         = 10 * time.Second
+)
+
+// frame is a status, or else a batch of dealings.
+type frame struct {
+	status  *wire.DealingStatus
+	dealers []int
+	fetchID uint64
+	size    int
+}
+
+// member runs one Exchange. Its CPU takes no time.
+type member struct {
+	*simulation
+	position int
+	endpoint sim.Endpoint
+	isThin   bool
+	exchange *dissemination.Exchange
+	// held and streams are indexed by position. A stream is nil without a connection.
+	held    []bool
+	streams []*stream
+	timer   *sim.Event
+	wakeAt  timing.Deadline
+
+	isStopped bool
+	// intercept is nil for an honest member. Otherwise it takes the place of write.
+	intercept func(recipient int, outgoing frame)
+
+	// arrivalTimes holds when each dealing arrived, by position.
+	arrivalTimes                                                []time.Duration
+	sentSize, receivedSize, lackedSize, frameCount, closedCount int
+}
+
+type stream struct {
+	*sim.Stream
+	sender, receiver *member
+	inTransit        []frame
+	arrivedSize      int
+}
+
+func (s *simulation) newMember(position int) *member {
+	order := s.Rand.Perm(s.memberCount)
+	for index := range order {
+		order[index]++
+	}
+	m := &member{
+		simulation: s, position: position,
+		held: make([]bool, s.memberCount+1), streams: make([]*stream, s.memberCount+1), arrivalTimes: make([]time.Duration, s.memberCount+1),
+		endpoint: sim.Endpoint{Address: position, Uplink: sim.NewLink(s.Scheduler, fastMegabits), Downlink: sim.NewLink(s.Scheduler, fastMegabits)},
+	}
+	m.exchange = dissemination.New(dissemination.Config{
+		Self: position, PeerOrder: order, DealingSize: s.dealingSize,
+		IsMissing: func(chain.Hash) bool { return false }, IsBacklogged: func(int) bool { return false },
+	})
+	return m
+}
+
+func (m *member) isLive() bool { return !m.isStopped && m.intercept == nil }
+
+// runEvent gives each member another monotonic clock.
+func (m *member) runEvent(event func()) {
+	if m.isStopped {
+		return
+	}
+	now := m.Elapsed() + time.Duration(m.position)*time.Hour
+	m.exchange.SetTime(now, 0)
+	event()
+	output := m.exchange.Advance(true)
+	for _, small := range output.Frames {
+		m.send(small.Recipient, frame{status: small.Frame.GetDealingStatus()})
+	}
+	for _, transfer := range output.Transfers {
+		m.send(transfer.Recipients[0], frame{dealers: transfer.Dealers, fetchID: transfer.FetchID})
+	}
+	var wakeAt timing.Deadline
+	m.exchange.AddDeadlines(&wakeAt)
+	if wakeAt.IsDue(now) {
+		panic("the exchange left a deadline in the past")
+	}
+	if wakeAt != m.wakeAt {
+		m.wakeAt = wakeAt
+		m.timer.Cancel()
+		if wakeAt.IsArmed() {
+			m.timer = m.After(wakeAt.GetTime()-now, func() { m.runEvent(func() {}) })
+		}
+	}
+}
+
+func (m *member) send(recipient int, outgoing frame) {
+	if m.intercept != nil {
+		m.intercept(recipient, outgoing)
+		return
+	}
+	m.write(recipient, outgoing)
+}
+
+func (m *member) write(recipient int, outgoing frame) {
+	s := m.streams[recipient]
+	if s == nil {
+		return
+	}
+	outgoing.size = frameOverhead + proto.Size(outgoing.status) + len(outgoing.dealers)*(m.dealingSize+messageOverhead)
+	m.sentSize += outgoing.size
+	m.frameCount++
+	s.inTransit = append(s.inTransit, outgoing)
+	s.Write(outgoing.size)
+}
+
+func (m *member) addDealing(dealer int) {
+	m.held[dealer] = true
+	m.arrivalTimes[dealer] = m.Elapsed()
+	m.exchange.AddDealing(dealer)
+}
+
+func (m *member) receive(sender int, incoming frame) {
+	m.receivedSize += incoming.size
+	if incoming.status != nil {
+		if err := m.exchange.HandleStatus(sender, incoming.status); err != nil {
+			panic(err)
+		}
+		return
+	}
+	batch := dissemination.Batch{FetchID: incoming.fetchID, DealingCount: len(incoming.dealers)}
+	for _, dealer := range incoming.dealers {
+		if !m.held[dealer] {
+			m.addDealing(dealer)
+			m.lackedSize += m.dealingSize
+			batch.NewCount++
+		}
+	}
+	m.exchange.HandleBatch(sender, batch)
+}
+
+func (s *simulation) connect(a, b *member) {
+	for _, end := range []*stream{{sender: a, receiver: b}, {sender: b, receiver: a}} {
+		end.Stream = s.network.NewStream(&end.sender.endpoint, &end.receiver.endpoint, acknowledgementTimeout, end)
+		end.sender.streams[end.receiver.position] = end
+	}
+	a.runEvent(func() { a.exchange.SetConnection(b.position, true) })
+	b.runEvent(func() { b.exchange.SetConnection(a.position, true) })
+}
+
+// HandleArrival implements [sim.StreamHandler].
+func (s *stream) HandleArrival(size int) {
+	s.arrivedSize += size
+	for len(s.inTransit) > 0 && s.inTransit[0].size <= s.arrivedSize {
+		incoming := s.inTransit[0]
+		s.inTransit = s.inTransit[1:]
+		s.arrivedSize -= incoming.size
+		s.receiver.runEvent(func() { s.receiver.receive(s.sender.position, incoming) })
+	}
+}
+
+// CountUnreadBytes implements [sim.StreamHandler].
+func (*stream) CountUnreadBytes() int { return 0 }
+
+// HandleTimeout replaces the connection.
+func (s *stream) HandleTimeout() {
+	s.sender.closedCount++
+	s.receiver.streams[s.sender.position].Close()
+	s.sender.connect(s.sender, s.receiver)
+}

@@ -1,0 +1,151 @@
+package disseminationsim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/internal/dkg/layout"
+	"github.com/tuvara-chain/tuvara/test/sim"
+)
+
+const (
+	fastMegabits = 1000
+	// startTime leaves the mesh the time to form.
+	startTime = 10 * time.Second
+	timeLimit = time.Minute
+)
+
+type simulation struct {
+	*sim.Scheduler
+	network                  *sim.Network
+	memberCount, dealingSize int
+	// members holds position i at index i-1.
+	members []*member
+	// canConnect and meshStart describe the mesh, which forms within meshDuration.
+	canConnect              func(a, b *member) bool
+	meshStart, meshDuration time.Duration
+}
+
+// scenario changes a run in which all members are honest, connected, near each other and on fast links.
+type scenario func(*simulation)
+
+func newSimulation(seed uint64, memberCount int, scenarios ...scenario) *simulation {
+	s := &simulation{
+		Scheduler: sim.NewScheduler(seed), memberCount: memberCount, dealingSize: layout.DealingSize(memberCount-2*((memberCount-1)/3), memberCount),
+		canConnect: func(_, _ *member) bool { return true }, meshDuration: time.Duration(memberCount) * 4 * time.Millisecond,
+	}
+	s.network = sim.NewNetwork(s.Scheduler, sim.Conditions{MinDelay: time.Millisecond, MaxDelay: 3 * time.Millisecond})
+	for position := 1; position <= memberCount; position++ {
+		s.members = append(s.members, s.newMember(position))
+	}
+	for _, apply := range scenarios {
+		apply(s)
+	}
+	for index, m := range s.members {
+		for _, other := range s.members[:index] {
+			if s.canConnect(m, other) {
+				s.After(s.meshStart+s.DrawDuration(0, s.meshDuration), func() { s.connect(m, other) })
+			}
+		}
+		s.After(startTime+s.DrawDuration(0, 10*time.Millisecond), func() { m.runEvent(m.deal) })
+	}
+	return s
+}
+
+func (m *member) deal() {
+	if !m.held[m.position] {
+		m.addDealing(m.position)
+		m.exchange.Publish()
+	}
+}
+
+func (s *simulation) drawMembers(count int) []*member {
+	drawn := slices.Clone(s.members)
+	s.Rand.Shuffle(len(drawn), func(a, b int) { drawn[a], drawn[b] = drawn[b], drawn[a] })
+	return drawn[:count]
+}
+
+func (s *simulation) listLive() []*member {
+	return slices.DeleteFunc(slices.Clone(s.members), func(m *member) bool { return !m.isLive() })
+}
+
+// listAvailable returns the dealers whose dealings a live member holds.
+func (s *simulation) listAvailable() (dealers []int) {
+	live := s.listLive()
+	for dealer := 1; dealer <= s.memberCount; dealer++ {
+		if slices.ContainsFunc(live, func(m *member) bool { return m.held[dealer] }) {
+			dealers = append(dealers, dealer)
+		}
+	}
+	return dealers
+}
+
+func (s *simulation) isComplete() bool {
+	available := s.listAvailable()
+	return !slices.ContainsFunc(s.listLive(), func(m *member) bool {
+		return slices.ContainsFunc(available, func(dealer int) bool { return !m.held[dealer] })
+	})
+}
+
+// samples is sorted when it is read.
+type samples []float64
+
+func (s samples) getQuantile(fraction float64) float64 {
+	if len(s) == 0 {
+		return 0
+	}
+	slices.Sort(s)
+	return s[min(int(fraction*float64(len(s))), len(s)-1)]
+}
+
+// result holds one sample for each live member, except for the queues.
+type result struct {
+	isComplete bool
+	// seconds is when a member held all dealings that any live one holds. fastSeconds omits the members on thin links.
+	seconds, fastSeconds                      samples
+	sentMegabytes, receivedRatio, frameCounts samples
+	closedCount                               int
+	// The queues of the thin links are sampled in milliseconds, until the last member has finished.
+	uplinkQueues, downlinkQueues samples
+}
+
+func (s *simulation) run() (r result) {
+	const step, stepsPerCheck = 20 * time.Millisecond, 10
+	s.RunFor(startTime)
+	for !r.isComplete && s.Elapsed() < startTime+timeLimit {
+		for range stepsPerCheck {
+			s.RunFor(step)
+			for _, m := range s.members {
+				if m.isThin && m.isLive() {
+					r.uplinkQueues = append(r.uplinkQueues, m.endpoint.Uplink.GetQueueDelay().Seconds()*1000)
+					r.downlinkQueues = append(r.downlinkQueues, m.endpoint.Downlink.GetQueueDelay().Seconds()*1000)
+				}
+			}
+		}
+		r.isComplete = s.isComplete()
+	}
+	// Duplicates and offers that follow the last dealing count too.
+	s.RunFor(15 * time.Second)
+	for _, m := range s.listLive() {
+		seconds := (slices.Max(m.arrivalTimes) - startTime).Seconds()
+		r.seconds = append(r.seconds, seconds)
+		if !m.isThin {
+			r.fastSeconds = append(r.fastSeconds, seconds)
+		}
+		r.sentMegabytes = append(r.sentMegabytes, float64(m.sentSize)/1e6)
+		r.receivedRatio = append(r.receivedRatio, float64(m.receivedSize)/float64(m.lackedSize))
+		r.frameCounts = append(r.frameCounts, float64(m.frameCount))
+		r.closedCount += m.closedCount
+	}
+	return r
+}
+
+func (r result) String() string {
+	format := func(values samples, precision int) string {
+		return fmt.Sprintf("%.*f/%.*f", precision, values.getQuantile(0.5), precision, values.getQuantile(1))
+	}
+	return fmt.Sprintf("complete %v; median/worst: %s s (fast links %s); sent %s MB; received/lacked %s; frames %s; closed %d; queue p50/p99 up %.0f/%.0f down %.0f/%.0f ms",
+		r.isComplete, format(r.seconds, 2), format(r.fastSeconds, 2), format(r.sentMegabytes, 1), format(r.receivedRatio, 2), format(r.frameCounts, 0), r.closedCount,
+		r.uplinkQueues.getQuantile(0.5), r.uplinkQueues.getQuantile(0.99), r.downlinkQueues.getQuantile(0.5), r.downlinkQueues.getQuantile(0.99))
+}
