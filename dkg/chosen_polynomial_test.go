@@ -101,7 +101,7 @@ func TestChosenPolynomialsGetExactVerdictsAndSums(t *testing.T) {
 			parts, expectedShares = append(parts, part), append(expectedShares, shares)
 			expectedSum.Add(expectedSum, chosen.coefficients)
 		}
-		verdicts, err := session.VerifyParts(recipient, committee.Secrets[recipient-1], parts)
+		verdicts, subtotal, err := session.VerifyParts(recipient, committee.Secrets[recipient-1], parts)
 		require.NoError(t, err)
 		for position, verdict := range verdicts {
 			if !slices.Equal(verdict.Shares, expectedShares[position]) || bytes.Equal(verdict.Complaint, []byte{layout.KindMalformedDealing}) {
@@ -111,7 +111,7 @@ func TestChosenPolynomialsGetExactVerdictsAndSums(t *testing.T) {
 				require.NoError(t, session.VerifyComplaint(position+1, parts[position].Abridge(), recipient, verdict.Complaint))
 			}
 		}
-		sum, err := session.AggregateParts(parts)
+		sum, err := session.AggregateParts(parts, rapid.SampledFrom([]*dkg.Subtotal{subtotal, nil}).Draw(t, "subtotal"))
 		if expectedSum[0].IsZero() {
 			requireErrorContains(t, err, "is the identity")
 			return

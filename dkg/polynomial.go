@@ -1,6 +1,7 @@
 package dkg
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 
@@ -16,57 +17,94 @@ func (s *Session) AggregateCommitments(dealings [][]byte) ([][48]byte, error) {
 	if len(dealings) == 0 {
 		return nil, errors.New("dealing count is 0, expected at least 1")
 	}
-	headers := make([][]byte, len(dealings))
+	sum := s.newCommitmentSum()
 	for position, dealing := range dealings {
 		if _, err := layout.SplitDealing(dealing, s.threshold, s.shareCount); err != nil {
 			return nil, fmt.Errorf("dealings[%d]: %w", position, err)
 		}
-		headers[position] = dealing[:s.HeaderSize()]
+		if err := sum.addHeader(dealing); err != nil {
+			return nil, fmt.Errorf("dealings[%d]: %w", position, err)
+		}
 	}
-	polynomial, err := s.sumCommitments(headers)
-	if err != nil {
-		return nil, err
-	}
-	return polynomial.ListCommitments(), nil
+	return sum.project().ListCommitments(), nil
 }
 
 // AggregateParts returns the public polynomial of the qualified dealings, from any one part of each. It checks encodings
 // only, neither proofs nor shares.
-func (s *Session) AggregateParts(parts []*Part) (*Polynomial, error) {
-	headers, isIncluded := make([][]byte, len(parts)), map[int]bool{}
+//
+// Subtotals only save time, and never change the result: they may overlap, be nil, and include other dealings.
+func (s *Session) AggregateParts(parts []*Part, subtotals ...*Subtotal) (*Polynomial, error) {
+	unsummed := map[int]*Part{}
 	for position, part := range parts {
 		if err := s.checkOwnPart(part); err != nil {
 			return nil, fmt.Errorf("parts[%d]: %w", position, err)
 		}
-		if isIncluded[part.dealer] {
+		if unsummed[part.dealer] != nil {
 			return nil, fmt.Errorf("parts[%d] is a second part from dealer %d", position, part.dealer)
 		}
-		headers[position], isIncluded[part.dealer] = part.header, true
+		unsummed[part.dealer] = part
 	}
-	polynomial, err := s.sumCommitments(headers)
-	if err != nil {
-		return nil, err
+	sum := s.newCommitmentSum()
+	for _, subtotal := range subtotals {
+		if subtotal != nil && len(subtotal.parts) > 0 && subtotal.parts[0].session == s {
+			sum.addSubtotal(subtotal, unsummed)
+		}
 	}
+	for position, part := range parts {
+		if unsummed[part.dealer] == nil {
+			continue
+		}
+		if err := sum.addHeader(part.header); err != nil {
+			return nil, fmt.Errorf("parts[%d]: %w", position, err)
+		}
+	}
+	polynomial := sum.project()
 	if polynomial.coefficients[0].IsInfinity() {
 		return nil, fmt.Errorf("the group key of %d dealings is the identity", len(parts))
 	}
 	return polynomial, nil
 }
 
-func (s *Session) sumCommitments(headers [][]byte) (*Polynomial, error) {
-	sum, commitments := curve.NewPolynomial(s.threshold), curve.NewPolynomial(s.threshold)
-	var adder curve.Adder
-	for position, header := range headers {
-		if err := s.decodeCommitments(commitments, header); err != nil {
-			return nil, fmt.Errorf("dealings[%d]: %w", position, err)
-		}
-		adder.Add(sum, commitments)
+// commitmentSum adds the commitments of dealings.
+type commitmentSum struct {
+	session *Session
+	// term is the buffer for one dealing's commitments.
+	total, term *curve.Polynomial
+	adder       curve.Adder
+}
+
+func (s *Session) newCommitmentSum() *commitmentSum {
+	return &commitmentSum{session: s, total: curve.NewPolynomial(s.threshold), term: curve.NewPolynomial(s.threshold)}
+}
+
+func (c *commitmentSum) addHeader(header []byte) error {
+	if err := c.session.decodeCommitments(c.term, header); err != nil {
+		return err
 	}
-	projected := make([]bls.G1Jac, s.threshold)
-	for degree, coefficient := range sum.ListPoints() {
+	c.adder.Add(c.total, c.term)
+	return nil
+}
+
+// addSubtotal adds the subtotal's dealings that are in unsummed, by dealer, and deletes them there.
+func (c *commitmentSum) addSubtotal(subtotal *Subtotal, unsummed map[int]*Part) {
+	c.adder.Add(c.total, subtotal.sum.Clone()) // An addition can change the form of its operands.
+	for _, part := range subtotal.parts {
+		if expected := unsummed[part.dealer]; expected != nil && bytes.Equal(expected.header, part.header) {
+			delete(unsummed, part.dealer)
+			continue
+		}
+		_ = c.session.decodeCommitments(c.term, part.header) // The subtotal has only commitments that decode.
+		c.term.Negate()
+		c.adder.Add(c.total, c.term)
+	}
+}
+
+func (c *commitmentSum) project() *Polynomial {
+	projected := make([]bls.G1Jac, c.session.threshold)
+	for degree, coefficient := range c.total.ListPoints() {
 		projected[degree] = curve.ProjectToSubgroup(*new(bls.G1Jac).FromAffine(&coefficient))
 	}
-	return &Polynomial{coefficients: bls.BatchJacobianToAffineG1(projected)}, nil
+	return &Polynomial{coefficients: bls.BatchJacobianToAffineG1(projected)}
 }
 
 // Polynomial is a decoded public polynomial.

@@ -25,6 +25,12 @@ type Verdict struct {
 	Complaint []byte
 }
 
+// Subtotal is the sum of some parts' commitments, which their check has produced as a by-product. It is immutable.
+type Subtotal struct {
+	parts []*Part
+	sum   *curve.Polynomial
+}
+
 // VerifyParts fully checks the parts of one recipient, and returns a verdict for each. No verdict depends on the other
 // parts, so it stays true whichever dealers qualify. It fails only on a caller's mistake, or if the recipient's registered
 // key is not that of encryptionSecret.
@@ -34,23 +40,25 @@ type Verdict struct {
 //
 // Pass the parts that have accumulated, about 100 or more where possible: the commitments of a batch are checked in one
 // random combination, which gets cheaper per part as the batch grows. A call decodes one part at
-// a time, into at most 12 MiB of sums, or 21 MiB if a dealer chooses exceptional points.
-func (s *Session) VerifyParts(recipient int, encryptionSecret *EncryptionSecret, parts []*Part) ([]Verdict, error) {
+// a time, into at most 12 MiB of sums, or 21 MiB if a dealer chooses exceptional points. The subtotal saves work in
+// [Session.AggregateParts]; it is nil for a small batch.
+func (s *Session) VerifyParts(recipient int, encryptionSecret *EncryptionSecret, parts []*Part) ([]Verdict, *Subtotal, error) {
 	if err := s.checkMembers(recipient); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if key := s.members[recipient-1].EncryptionKey; key != encryptionSecret.PublicKey() {
-		return nil, fmt.Errorf("member %d has encryption key %x, but the secret's is %x", recipient, key, encryptionSecret.PublicKey())
+		return nil, nil, fmt.Errorf("member %d has encryption key %x, but the secret's is %x", recipient, key, encryptionSecret.PublicKey())
 	}
 	for position, part := range parts {
 		if err := s.checkOwnPart(part); err != nil {
-			return nil, fmt.Errorf("parts[%d]: %w", position, err)
+			return nil, nil, fmt.Errorf("parts[%d]: %w", position, err)
 		}
 		if part.recipient != recipient {
-			return nil, fmt.Errorf("parts[%d] is for member %d, expected %d", position, part.recipient, recipient)
+			return nil, nil, fmt.Errorf("parts[%d] is for member %d, expected %d", position, part.recipient, recipient)
 		}
 	}
-	return s.verifyBatch(recipient, encryptionSecret, parts), nil
+	verdicts, subtotal := s.verifyBatch(recipient, encryptionSecret, parts)
+	return verdicts, subtotal, nil
 }
 
 // VerifyDealing is [Session.VerifyParts] for one whole, encoded dealing of protocol version 1 or 2. It returns either the
@@ -69,11 +77,11 @@ func (s *Session) VerifyDealing(
 	if err != nil {
 		return Share{}, newMalformedComplaint()
 	}
-	verdict := s.verifyBatch(recipient, encryptionSecret, []*Part{parsed.ExtractPart(recipient)})[0]
-	if verdict.Complaint != nil {
-		return Share{}, verdict.Complaint
+	verdicts, _ := s.verifyBatch(recipient, encryptionSecret, []*Part{parsed.ExtractPart(recipient)})
+	if verdicts[0].Complaint != nil {
+		return Share{}, verdicts[0].Complaint
 	}
-	return verdict.Shares[0], nil
+	return verdicts[0].Shares[0], nil
 }
 
 // batch is the state of one call of verifyBatch.
@@ -96,7 +104,7 @@ type candidate struct {
 	weight fr.Element
 }
 
-func (s *Session) verifyBatch(recipient int, encryptionSecret *EncryptionSecret, parts []*Part) []Verdict {
+func (s *Session) verifyBatch(recipient int, encryptionSecret *EncryptionSecret, parts []*Part) ([]Verdict, *Subtotal) {
 	b := batch{
 		encryptionSecret: encryptionSecret,
 		equation:         newShareEquation(s.listShareIndexes(recipient), s.threshold),
@@ -109,9 +117,9 @@ func (s *Session) verifyBatch(recipient int, encryptionSecret *EncryptionSecret,
 				b.checkDecodedCandidate(next)
 			}
 		}
-		return verdicts
+		return verdicts, nil
 	}
-	combination := curve.NewCombination(len(parts), s.threshold)
+	combination, subtotal := curve.NewCombination(len(parts), s.threshold), &Subtotal{}
 	var candidates []*candidate
 	var combinedShare secret.Scalar
 	for position, part := range parts {
@@ -119,12 +127,15 @@ func (s *Session) verifyBatch(recipient int, encryptionSecret *EncryptionSecret,
 			next.weight = combination.Add(b.commitments)
 			combinedShare = combinedShare.Add(next.combinedShare.Multiply(secret.ReduceScalar(next.weight.Bytes())))
 			candidates = append(candidates, next)
+			subtotal.parts = append(subtotal.parts, part)
 		}
 	}
-	if residual := b.equation.computeResidual(combination.ComputeSum(), combinedShare); !isIdentity(residual) {
+	var combinedCommitments []bls.G1Affine
+	combinedCommitments, subtotal.sum = combination.ComputeSums()
+	if residual := b.equation.computeResidual(combinedCommitments, combinedShare); !isIdentity(residual) {
 		b.findInvalid(candidates, residual)
 	}
-	return verdicts
+	return verdicts, subtotal
 }
 
 // openPart checks the header and decrypts the shares. It returns nil if that already gives a complaint.

@@ -30,7 +30,7 @@ func extractParts(session *dkg.Session, dealings [][]byte, recipient int) (parts
 }
 
 func verifyDealings(t require.TB, committee *dkgtest.Committee, dealings [][]byte, recipient int) []dkg.Verdict {
-	verdicts, err := committee.Session.VerifyParts(recipient, committee.Secrets[recipient-1], extractParts(committee.Session, dealings, recipient))
+	verdicts, _, err := committee.Session.VerifyParts(recipient, committee.Secrets[recipient-1], extractParts(committee.Session, dealings, recipient))
 	require.NoError(t, err)
 	return verdicts
 }
@@ -69,9 +69,9 @@ func TestWeightedCeremonyFromPartsGivesOneKeyThatSigns(t *testing.T) {
 			require.NoError(t, err)
 			received = append(received, part)
 		}
-		verdicts, err := session.VerifyParts(member, committee.Secrets[member-1], received)
+		verdicts, subtotal, err := session.VerifyParts(member, committee.Secrets[member-1], received)
 		require.NoError(t, err)
-		polynomial, err := session.AggregateParts(received)
+		polynomial, err := session.AggregateParts(received, subtotal)
 		require.NoError(t, err)
 		firstIndex, weight := session.ShareRange(member)
 		shares := sumVerdicts(t, verdicts)
@@ -137,6 +137,33 @@ func TestBatchComplainsAboutExactlyTheFaultyDealings(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The batches overlap, and have dealings that are malformed, not qualified, or not their dealer's qualified one.
+func TestSubtotalsNeverChangeThePolynomial(t *testing.T) {
+	committee := getWeightedCommittee()
+	session, parts := committee.Session, extractParts(committee.Session, committee.Dealings, 1)
+	checked := append(slices.Clone(parts),
+		dkgtest.ExtractPart(session, 1, session.Deal(1, [32]byte{}), 1),
+		dkgtest.ExtractPart(session, 2, dkgtest.CorruptDealing(session, committee.Dealings[1], dkgtest.CommitmentOffCurve), 1),
+		dkgtest.ExtractPart(session, 3, dkgtest.CorruptShares(session, committee.Dealings[2], 1), 1),
+		dkgtest.ExtractPart(session, 4, dkgtest.AddTorsion(session, committee.Dealings[3]), 1))
+	rapid.Check(t, func(t *rapid.T) {
+		var subtotals []*dkg.Subtotal
+		for _, batch := range rapid.SliceOfN(rapid.SliceOfN(rapid.SampledFrom(checked), 7, 12), 1, 3).Draw(t, "batches") {
+			_, subtotal, err := session.VerifyParts(1, committee.Secrets[0], batch)
+			require.NoError(t, err)
+			subtotals = append(subtotals, subtotal)
+		}
+		qualified := rapid.SliceOfNDistinct(rapid.SampledFrom(parts), 1, -1, rapid.ID).Draw(t, "qualified")
+		expected, err := session.AggregateParts(qualified)
+		require.NoError(t, err)
+		actual, err := session.AggregateParts(qualified, subtotals...)
+		require.NoError(t, err)
+		if !slices.Equal(actual.ListCommitments(), expected.ListCommitments()) {
+			t.Fatal("the subtotals change the polynomial")
+		}
+	})
 }
 
 // The search's groups are random. In about one of eight runs the two cheaters share one, whose plain sum is then valid.
@@ -265,7 +292,7 @@ func TestWeightedMemberWithInvalidKeyGetsNoShareAndBlocksNobody(t *testing.T) {
 		if verdict := dkgtest.VerifyDealing(session, 2, dealing, 2, secret); len(verdict.Shares) != 3 {
 			t.Errorf("beside key %x the valid member complains with %x", key, verdict.Complaint)
 		}
-		_, err = session.VerifyParts(1, secret, nil)
+		_, _, err = session.VerifyParts(1, secret, nil)
 		requireErrorContains(t, err, "member 1 has encryption key")
 	}
 }
@@ -292,11 +319,12 @@ func TestWeightedSessionRejectsMisuse(t *testing.T) {
 	committee, unweighted := getWeightedCommittee(), dkgtest.NewCommittee("misuse", 4, 2)
 	session, parts := committee.Session, extractParts(committee.Session, committee.Dealings, 1)
 	foreignParts := extractParts(unweighted.Session, unweighted.Dealings, 1)
+	getBatchError := func(_, _ any, err error) error { return err }
 	getError := func(_ any, err error) error { return err }
 	for expected, err := range map[string]error{
-		"parts[0] is for member 1, expected 2":   getError(session.VerifyParts(2, committee.Secrets[1], parts)),
-		"but the secret's is":                    getError(session.VerifyParts(1, committee.Secrets[1], parts)),
-		"parts[0]: part is not from this":        getError(session.VerifyParts(1, committee.Secrets[0], foreignParts)),
+		"parts[0] is for member 1, expected 2":   getBatchError(session.VerifyParts(2, committee.Secrets[1], parts)),
+		"but the secret's is":                    getBatchError(session.VerifyParts(1, committee.Secrets[1], parts)),
+		"parts[0]: part is not from this":        getBatchError(session.VerifyParts(1, committee.Secrets[0], foreignParts)),
 		"parts[1]: part is not from this":        getError(session.AggregateParts([]*dkg.Part{parts[0], nil})),
 		"parts[1] is a second part":              getError(session.AggregateParts([]*dkg.Part{parts[0], parts[0]})),
 		"the group key of 0 dealings":            getError(session.AggregateParts(nil)),

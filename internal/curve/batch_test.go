@@ -74,7 +74,11 @@ func TestSumAndCombinationMatchReference(t *testing.T) {
 		if usesLanes && exceptionInterval > maxCount && sum.form != laneForm {
 			t.Fatal("a sum of random points has left laneForm")
 		}
-		for degree, point := range combination.ComputeSum() {
+		weighted, plain := combination.ComputeSums()
+		if !slices.Equal(plain.ListPoints(), sum.ListPoints()) {
+			t.Fatal("the combination's plain sum is wrong")
+		}
+		for degree, point := range weighted {
 			if sum.ListPoints()[degree] != ToAffine(expectedSum[degree]) || projectPoint(point) != ToAffine(expectedCombination[degree]) {
 				t.Fatalf("coefficient %d of the sum or the combination is wrong", degree)
 			}
@@ -131,7 +135,10 @@ func BenchmarkChecks(b *testing.B) {
 		})
 		run("combination", func() (add, finish func()) {
 			combination := NewCombination(count, length)
-			return func() { combination.Add(polynomial) }, func() { EvaluatePolynomial(combination.ComputeSum(), index) }
+			return func() { combination.Add(polynomial) }, func() {
+				weighted, _ := combination.ComputeSums()
+				EvaluatePolynomial(weighted, index)
+			}
 		})
 		run("sum", func() (add, finish func()) {
 			sum, adder := NewPolynomial(length), &Adder{}
@@ -153,21 +160,21 @@ func TestCombinationWeightsHaveEnoughEntropy(t *testing.T) {
 	for _, count := range []int{1, 8, 150, 512, 2000} {
 		for _, length := range []int{1, 334, 4096} {
 			combination := NewCombination(count, length)
-			entropy := float64(combination.windowCount) * math.Log2(float64(automorphismCount*combination.bucketCount))
+			entropy := float64(combination.windowCount)*math.Log2(float64(automorphismCount*combination.bucketCount)) - math.Log2(automorphismCount)
 			radixBits := combination.getRadixBits()
 			if entropy < CombinationBits || 1<<radixBits <= 2*combination.bucketCount || radixBits*combination.windowCount > 64 {
 				t.Errorf("%d polynomials of length %d: %.1f bits of entropy with a radix of %d bits", count, length, entropy, radixBits)
 			}
 		}
 	}
-	// Two windows of two buckets must produce all 12^2 weights.
+	// Two windows of two buckets must produce all 2 * 12 weights.
 	combination, weights := NewCombination(1, 0), map[fr.Element]bool{}
 	combination.windowCount, combination.bucketCount = 2, 2
 	for range 10_000 {
 		weights[combination.Add(NewPolynomial(0))] = true
 	}
-	if len(weights) != 144 {
-		t.Errorf("weight count is %d, expected 144", len(weights))
+	if len(weights) != 24 {
+		t.Errorf("weight count is %d, expected 24", len(weights))
 	}
 }
 

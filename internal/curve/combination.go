@@ -17,8 +17,8 @@ const (
 	CombinationBits = 41.1
 	// automorphismCount counts the maps (x, y) -> (cubeRootOfUnity^j * x, ±y), which multiply G1 by ±lambda^j.
 	automorphismCount = 6
-	// maxBucketPointCount limits a Combination's buckets to 12 MiB in one form.
-	maxBucketPointCount = 3 << 15
+	// maxBucketSize limits a Combination's buckets, in bytes of the form that this processor uses.
+	maxBucketSize = 12 << 20
 )
 
 // newSecretRandom returns a cryptographically strong generator with a fresh seed.
@@ -44,6 +44,9 @@ func DrawWeights(count int) []uint64 {
 // A weight has one digit per window. A digit is one of the six automorphisms times a number from 1 to bucketCount, so a
 // bucket serves six digits. As a + b*lambda, a digit has |a|, |b| <= bucketCount, and the radix exceeds twice that. Different
 // digits therefore give different weights.
+//
+// The first window uses no automorphism, so its buckets also add up to the plain sum of the polynomials. That takes a few more
+// buckets, and saves one addition per coefficient.
 type Combination struct {
 	windowCount, bucketCount int
 	buckets                  []Polynomial
@@ -58,9 +61,10 @@ func NewCombination(polynomialCount, length int) *Combination {
 	c := &Combination{random: newSecretRandom()}
 	lowestCost := math.MaxInt
 	for windowCount := 16; windowCount >= 4; windowCount-- {
-		bucketCount := int(math.Ceil(math.Exp2(CombinationBits/float64(windowCount)) / automorphismCount))
+		digitBits := (CombinationBits + math.Log2(automorphismCount)) / float64(windowCount)
+		bucketCount := int(math.Ceil(math.Exp2(digitBits) / automorphismCount))
 		cost := windowCount * (polynomialCount + bucketCount)
-		if cost < lowestCost && (c.windowCount == 0 || windowCount*bucketCount*length <= maxBucketPointCount) {
+		if cost < lowestCost && (c.windowCount == 0 || windowCount*bucketCount*length*getCoefficientSize() <= maxBucketSize) {
 			lowestCost, c.windowCount, c.bucketCount = cost, windowCount, bucketCount
 		}
 	}
@@ -81,7 +85,7 @@ func (c *Combination) Add(polynomial *Polynomial) (weight fr.Element) {
 	for index := 1; index < automorphismCount; index++ {
 		if image := &c.images[index]; index%2 == 1 {
 			image.set(&c.images[index-1])
-			image.negate()
+			image.Negate()
 		} else {
 			image.set(&c.images[index-2])
 			image.applyEndomorphism()
@@ -89,7 +93,10 @@ func (c *Combination) Add(polynomial *Polynomial) (weight fr.Element) {
 	}
 	radix := fr.NewElement(1 << c.getRadixBits())
 	for window := range c.windowCount {
-		magnitude, automorphism := 1+c.random.IntN(c.bucketCount), c.random.IntN(automorphismCount)
+		magnitude, automorphism := 1+c.random.IntN(c.bucketCount), 0
+		if window > 0 {
+			automorphism = c.random.IntN(automorphismCount)
+		}
 		c.adder.schedule(c.getBucket(window, magnitude), &c.images[automorphism])
 		digit := fr.NewElement(uint64(magnitude))
 		for range automorphism / 2 {
@@ -104,8 +111,8 @@ func (c *Combination) Add(polynomial *Polynomial) (weight fr.Element) {
 	return weight
 }
 
-// ComputeSum returns the combined polynomial.
-func (c *Combination) ComputeSum() []bls.G1Affine {
+// ComputeSums returns the combined polynomial, and the exact sum of the polynomials without their weights.
+func (c *Combination) ComputeSums() (weighted []bls.G1Affine, plain *Polynomial) {
 	sum, runningSum := NewPolynomial(c.images[0].length), NewPolynomial(c.images[0].length)
 	// Each bucket enters its window's sum once per running sum that contains it, which is magnitude times.
 	for window := range c.windowCount {
@@ -117,6 +124,9 @@ func (c *Combination) ComputeSum() []bls.G1Affine {
 			c.adder.Add(runningSum, c.getBucket(window, magnitude))
 			c.adder.Add(sum, runningSum)
 		}
+		if window == 0 {
+			plain = runningSum.Clone()
+		}
 	}
-	return sum.ListPoints()
+	return sum.ListPoints(), plain
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"unsafe"
 
 	bls "github.com/consensys/gnark-crypto/ecc/bls12-381"
 	"github.com/consensys/gnark-crypto/ecc/bls12-381/fp"
@@ -35,6 +36,14 @@ type Polynomial struct {
 }
 
 type laneBlock struct{ x, y lanes.Vector }
+
+// getCoefficientSize returns the bytes that a coefficient normally takes in memory.
+func getCoefficientSize() int {
+	if usesLanes {
+		return int(unsafe.Sizeof(laneBlock{})) / lanes.Count
+	}
+	return int(unsafe.Sizeof(bls.G1Affine{}))
+}
 
 type laneConstants struct{ one, two, three, four, cubeRootOfUnity lanes.Vector }
 
@@ -126,6 +135,13 @@ func (p *Polynomial) ListPoints() []bls.G1Affine {
 	return p.points
 }
 
+// Clone returns a copy that shares no memory with p.
+func (p *Polynomial) Clone() *Polynomial {
+	clone := NewPolynomial(p.length)
+	clone.set(p)
+	return clone
+}
+
 func (p *Polynomial) set(source *Polynomial) {
 	p.setForm(source.form)
 	switch source.form {
@@ -136,8 +152,8 @@ func (p *Polynomial) set(source *Polynomial) {
 	}
 }
 
-// negate multiplies the polynomial by -1.
-func (p *Polynomial) negate() {
+// Negate multiplies the polynomial by -1.
+func (p *Polynomial) Negate() {
 	switch p.form {
 	case pointForm:
 		for degree := range p.points {

@@ -132,7 +132,7 @@ func (c *ceremony) measureRun(run scenario) string {
 	}
 
 	session := c.newSession(c.members)
-	mustSucceed(session.ParseDealing(c.self, session.Deal(c.self, c.id)))
+	mustSucceed(session.ComputeDigest(c.self, session.Deal(c.self, c.id)))
 	recordPhase(phaseStart)
 
 	parts := make([]*dkg.Part, len(c.validParts))
@@ -145,9 +145,12 @@ func (c *ceremony) measureRun(run scenario) string {
 	recordPhase(phaseStart)
 
 	var qualified []*dkg.Part
+	var subtotals []*dkg.Subtotal
 	var shareLists [][]dkg.Share
 	for batch := range slices.Chunk(parts, run.batchSize) {
-		for offset, verdict := range mustSucceed(session.VerifyParts(c.self, c.secret, batch)) {
+		verdicts, subtotal, err := session.VerifyParts(c.self, c.secret, batch)
+		subtotals = append(subtotals, subtotal)
+		for offset, verdict := range mustSucceed(verdicts, err) {
 			if dealer := batch[offset].Dealer(); (verdict.Complaint != nil) != isCheater(dealer-1) {
 				log.Fatalf("wrong verdict for dealer %d: the complaint is %x", dealer, verdict.Complaint)
 			}
@@ -158,7 +161,7 @@ func (c *ceremony) measureRun(run scenario) string {
 	}
 	recordPhase(phaseStart)
 
-	polynomial := mustSucceed(session.AggregateParts(qualified))
+	polynomial := mustSucceed(session.AggregateParts(qualified, subtotals...))
 	polynomial.ListCommitments()
 	firstIndex, _ := session.ShareRange(c.self)
 	if err := polynomial.VerifyShares(firstIndex, mustSucceed(dkg.SumWeightedShares(shareLists))); err != nil {

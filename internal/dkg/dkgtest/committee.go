@@ -64,7 +64,8 @@ func ExtractPart(session *dkg.Session, dealer int, dealing []byte, recipient int
 
 // VerifyDealing returns recipient's verdict about one encoded dealing of any protocol version.
 func VerifyDealing(session *dkg.Session, dealer int, dealing []byte, recipient int, secret *dkg.EncryptionSecret) dkg.Verdict {
-	return mustSucceed(session.VerifyParts(recipient, secret, []*dkg.Part{ExtractPart(session, dealer, dealing, recipient)}))[0]
+	verdicts, _, err := session.VerifyParts(recipient, secret, []*dkg.Part{ExtractPart(session, dealer, dealing, recipient)})
+	return mustSucceed(verdicts, err)[0]
 }
 
 func mustSucceed[T any](result T, err error) T {

@@ -184,7 +184,7 @@ func (c *Ceremony) HandleResult(now timing.Instant, result VerifyResult) Output 
 	wasRunning := c.verification.finishJob(result)
 	if wasRunning {
 		c.outbox.storeResult(result)
-		c.outcome.addJobTimes(result)
+		c.outcome.addJobResult(result)
 		c.verification.screenDealing(result)
 	}
 	return c.advance()

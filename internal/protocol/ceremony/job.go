@@ -36,6 +36,14 @@ func newJobDealing(dealing *Message) jobDealing {
 	return jobDealing{dealing.Author, dealing.Hash, dealing.Body}
 }
 
+func (d jobDealing) parsePart(session *dkg.Session, recipient int) (*dkg.Part, error) {
+	dealing, err := session.ParseDealing(d.dealer, d.body)
+	if err != nil {
+		return nil, err
+	}
+	return dealing.ExtractPart(recipient), nil
+}
+
 // VerifyResult is the outcome of a VerifyJob. The caller sets BurnCPU and CheckTime.
 type VerifyResult struct {
 	Dealer      int
@@ -46,42 +54,48 @@ type VerifyResult struct {
 	BurnCPU   time.Duration
 	CheckTime time.Duration
 
+	batch *batchResult
+}
+
+// batchResult is what a job has learned beyond its own verdict.
+type batchResult struct {
 	advanceVerdicts map[chain.Hash]*dkg.Verdict
+	subtotal        *dkg.Subtotal
 }
 
 // Run does the cryptographic checks. The caller adds the burn.
 func (j VerifyJob) Run() VerifyResult {
 	result := VerifyResult{Dealer: j.Dealer, DealingHash: j.DealingHash}
-	verdicts := j.checkDealings()
+	verdicts, subtotal := j.checkDealings()
 	result.Shares = verdicts[0].Shares
 	result.Complaint = verdicts[0].Complaint
 	if len(verdicts) > 1 {
-		result.advanceVerdicts = map[chain.Hash]*dkg.Verdict{}
+		result.batch = &batchResult{advanceVerdicts: map[chain.Hash]*dkg.Verdict{}, subtotal: subtotal}
 		for index := 1; index < len(verdicts); index++ {
-			result.advanceVerdicts[j.dealings[index].hash] = &verdicts[index]
+			result.batch.advanceVerdicts[j.dealings[index].hash] = &verdicts[index]
 		}
 	}
 	return result
 }
 
-func (j VerifyJob) checkDealings() []dkg.Verdict {
+func (j VerifyJob) checkDealings() ([]dkg.Verdict, *dkg.Subtotal) {
 	if j.knownVerdict != nil {
-		return []dkg.Verdict{*j.knownVerdict}
+		return []dkg.Verdict{*j.knownVerdict}, nil
 	}
 	parts := make([]*dkg.Part, len(j.dealings))
 	for index, checked := range j.dealings {
-		dealing, err := j.session.ParseDealing(checked.dealer, checked.body)
+		part, err := checked.parsePart(j.session, j.recipient)
 		if err != nil {
 			// Only versions 1 and 2 admit a dealing of a wrong size, and their jobs have one dealing.
 			_, complaint := j.session.VerifyDealing(checked.dealer, checked.body, j.recipient, j.secret)
-			return []dkg.Verdict{{Complaint: complaint}}
+			return []dkg.Verdict{{Complaint: complaint}}, nil
 		}
-		parts[index] = dealing.ExtractPart(j.recipient)
+		parts[index] = part
 	}
-	verdicts, err := j.session.VerifyParts(j.recipient, j.secret, parts)
+	verdicts, subtotal, err := j.session.VerifyParts(j.recipient, j.secret, parts)
 	if err != nil {
 		// A member whose announced key is not its own starts no job.
 		panic(fmt.Errorf("verify the dealing of member %d: %w", j.Dealer, err))
 	}
-	return verdicts
+	return verdicts, subtotal
 }

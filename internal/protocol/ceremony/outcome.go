@@ -27,7 +27,11 @@ type outcome struct {
 	keyError error
 	// qualifiedDealings is nil until this member holds both decisions.
 	qualifiedDealings []*Message
-	recoveries        map[chain.Hash]*recovery
+	// subtotals holds the by-products of the jobs until the key is derived.
+	subtotals []*dkg.Subtotal
+	// polynomial is the decoded form of the summary's commitments, if this process has derived them.
+	polynomial *dkg.Polynomial
+	recoveries map[chain.Hash]*recovery
 	// invalidRevealers holds the members with an invalid reveal. Finding them is costly, so all recoveries omit them afterwards.
 	invalidRevealers *committee.Set
 }
@@ -68,7 +72,10 @@ func (o *outcome) takeChange(hasEnded bool) bool {
 	return true
 }
 
-func (o *outcome) addJobTimes(result VerifyResult) {
+func (o *outcome) addJobResult(result VerifyResult) {
+	if result.batch != nil && o.qualifiedDealings == nil {
+		o.subtotals = append(o.subtotals, result.batch.subtotal)
+	}
 	o.summary.BurnCpuNanoseconds += int64(result.BurnCPU)
 	o.summary.CheckNanoseconds += int64(result.CheckTime)
 	o.isDirty = true
@@ -87,20 +94,19 @@ func (o *outcome) deriveGroupKey(dealings, reports *stageState) {
 		return
 	}
 	o.classifyDealers(dealings, reports)
+	subtotals := o.subtotals
+	o.subtotals = nil
 	if o.summary.ResultDigest != nil {
 		return
 	}
 	o.isDirty = true
-	var bodies [][]byte
-	for _, dealing := range o.qualifiedDealings {
-		bodies = append(bodies, dealing.Body)
-	}
-	commitments, err := o.session.AggregateCommitments(bodies)
+	var err error
+	o.polynomial, err = o.aggregateQualified(subtotals)
 	if err != nil {
 		o.keyError = fmt.Errorf("the agreed dealings give no key, so more than f members are malicious: %w", err)
 		return
 	}
-	for _, commitment := range commitments {
+	for _, commitment := range o.polynomial.ListCommitments() {
 		o.summary.Commitments = append(o.summary.Commitments, commitment[:])
 	}
 	transcriptHash := sha256.Sum256(slices.Concat(
@@ -108,6 +114,17 @@ func (o *outcome) deriveGroupKey(dealings, reports *stageState) {
 	o.summary.TranscriptHash = transcriptHash[:]
 	digest := o.buildUnsignedSuccess().ComputeResultDigest()
 	o.summary.ResultDigest = digest[:]
+}
+
+func (o *outcome) aggregateQualified(subtotals []*dkg.Subtotal) (*dkg.Polynomial, error) {
+	parts := make([]*dkg.Part, len(o.qualifiedDealings))
+	for index, dealing := range o.qualifiedDealings {
+		var err error
+		if parts[index], err = newJobDealing(dealing).parsePart(o.session, o.self); err != nil {
+			return nil, err
+		}
+	}
+	return o.session.AggregateParts(parts, subtotals...)
 }
 
 // buildUnsignedSuccess returns the result in the summary as a success certificate without signatures.
@@ -190,15 +207,14 @@ func (o *outcome) computeShares(results map[chain.Hash]VerifyResult) ([]dkg.Shar
 		}
 		parts = append(parts, part)
 	}
-	polynomial, err := dkg.ParsePolynomial(o.listCommitments())
-	if err != nil {
-		return nil, err
-	}
 	shares, err := dkg.SumWeightedShares(parts)
+	if err == nil && o.polynomial == nil {
+		o.polynomial, err = dkg.ParsePolynomial(o.listCommitments())
+	}
 	if err != nil {
 		return nil, err
 	}
-	if err := polynomial.VerifyShares(o.getShareIndex(o.self), shares); err != nil {
+	if err := o.polynomial.VerifyShares(o.getShareIndex(o.self), shares); err != nil {
 		return nil, fmt.Errorf("it does not match the public polynomial: %w", err)
 	}
 	return shares, nil
@@ -222,11 +238,11 @@ func (o *outcome) recoverShares(dealing *Message) ([]dkg.Share, error) {
 	if state.shares != nil || !state.holders.CanSign() {
 		return state.shares, nil
 	}
-	parsed, err := o.session.ParseDealing(dealing.Author, dealing.Body)
+	part, err := newJobDealing(dealing).parsePart(o.session, o.self)
 	if err != nil {
 		return nil, err
 	}
-	recovered, err := parsed.ExtractPart(o.self).RecoverShares(state.revealed)
+	recovered, err := part.RecoverShares(state.revealed)
 	if err != nil {
 		return nil, err
 	}

@@ -11,11 +11,11 @@ import (
 // minChecksPerBurn is the shortest burn, in durations of a check, with which dealings are screened. That adds at most 1%.
 const minChecksPerBurn = 50
 
-// A job of version 3 also checks minAdvanceCount to maxAdvanceCount waiting dealings. Fewer would save little, and more would
-// hold a core for too long.
+// A job of version 3 also checks minAdvanceCount to maxAdvanceCount waiting dealings. Fewer would save little, and so would
+// more.
 const (
 	minAdvanceCount = 32
-	maxAdvanceCount = 128
+	maxAdvanceCount = 512
 )
 
 // verification schedules the jobs and holds their results. It verifies each dealer's first dealing until the first
@@ -161,9 +161,11 @@ func (v *verification) buildJob(dealing *Message) VerifyJob {
 	}
 }
 
-// takeAdvanceDealings selects from the end of the queue, whose jobs start only after the verdicts have arrived.
+// takeAdvanceDealings selects from the end of the queue, whose jobs start only after the verdicts have arrived. It leaves
+// the other workers their fraction of the queue.
 func (v *verification) takeAdvanceDealings() (dealings []jobDealing) {
-	for index := len(v.queue) - 1; index >= v.jobLimit && len(dealings) < maxAdvanceCount; index-- {
+	limit := min(max(len(v.queue)/v.jobLimit, minAdvanceCount), maxAdvanceCount)
+	for index := len(v.queue) - 1; index >= v.jobLimit && len(dealings) < limit; index-- {
 		if _, isTaken := v.advanceVerdicts[v.queue[index].Hash]; !isTaken {
 			dealings = append(dealings, newJobDealing(v.queue[index]))
 		}
@@ -202,8 +204,11 @@ func (v *verification) finishJob(result VerifyResult) bool {
 	if v.agreed != nil {
 		v.agreedResultCount++
 	}
+	if result.batch != nil {
+		maps.Copy(v.advanceVerdicts, result.batch.advanceVerdicts)
+		result.batch = nil // It refers to the dealings' bodies.
+	}
 	v.addResult(result)
-	maps.Copy(v.advanceVerdicts, result.advanceVerdicts)
 	v.sealedCount = len(v.queue)
 	return true
 }
