@@ -51,6 +51,7 @@ func (c *Ceremony) canBurn() bool {
 
 func (c *Ceremony) scheduleJobs() {
 	c.verification.isEnabled = c.canBurn()
+	c.verification.awaitsDealings = !c.dealings.items.isReady && !c.dealings.isComplete()
 	c.outbox.output.Jobs = c.verification.startJobs()
 }
 

@@ -3,6 +3,7 @@ package ceremony
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/dkg"
@@ -16,6 +17,13 @@ const minChecksPerBurn = 50
 const (
 	minAdvanceCount = 32
 	maxAdvanceCount = 512
+)
+
+// With a burn below shortBurn the checks are the whole cost, and a batch halves them. So while dealings arrive, a job waits
+// until it has awaitedBatchSize, which a core checks in less time than the agreement takes.
+const (
+	shortBurn        = time.Millisecond
+	awaitedBatchSize = 128
 )
 
 // verification schedules the jobs and holds their results. It verifies each dealer's first dealing until the first
@@ -32,6 +40,10 @@ type verification struct {
 	inFlight []*Message
 	// isEnabled is false while this member must not burn.
 	isEnabled bool
+	// awaitsDealings is true until this member is ready to vote on the dealings.
+	awaitsDealings bool
+	// hasShortBurn describes the latest result.
+	hasShortBurn bool
 	// queue holds the dealings without a job. Those after sealedCount arrived since the last result, and ascend by dealer.
 	// So a late dealing cannot overtake the others, and its dealer's second one has time to turn up.
 	queue       []*Message
@@ -126,7 +138,16 @@ func (v *verification) countUnfinishedJobs() int {
 // hasLongBacklog reports whether more than half of the dealings wait for a busy worker. The burns of the second half
 // outlast the agreement, so waiting costs no time until then.
 func (v *verification) hasLongBacklog() bool {
-	return v.isEnabled && v.countUnfinishedJobs()-v.jobLimit > v.dealerCount/2
+	return v.isEnabled && !v.isAwaitingBatch() && v.countUnfinishedJobs()-v.jobLimit > v.dealerCount/2
+}
+
+// isAwaitingBatch reports whether the next job would check too few dealings, and more are coming.
+func (v *verification) isAwaitingBatch() bool {
+	batchSize := min(awaitedBatchSize, v.memberCount/3)
+	if !v.hasShortBurn || !v.awaitsDealings || !v.hasDealingDigests() || batchSize <= minAdvanceCount {
+		return false
+	}
+	return len(v.queue) > 0 && len(v.queue) < batchSize+v.jobLimit && v.advanceVerdicts[v.queue[0].Hash] == nil
 }
 
 // startJobs offers one job per worker, and all jobs once fewer than two per worker are left. The caller then divides them
@@ -136,7 +157,7 @@ func (v *verification) startJobs() (jobs []VerifyJob) {
 	if limit >= 2*v.jobLimit {
 		limit = v.jobLimit
 	}
-	for v.isEnabled && len(v.inFlight) < limit {
+	for v.isEnabled && len(v.inFlight) < limit && !v.isAwaitingBatch() {
 		if len(v.queue) == 0 {
 			v.queue = append(v.queue, v.contested[0])
 			v.contested = v.contested[1:]
@@ -165,7 +186,7 @@ func (v *verification) buildJob(dealing *Message) VerifyJob {
 // the other workers their fraction of the queue.
 func (v *verification) takeAdvanceDealings() (dealings []jobDealing) {
 	limit := min(max(len(v.queue)/v.jobLimit, minAdvanceCount), maxAdvanceCount)
-	for index := len(v.queue) - 1; index >= v.jobLimit && len(dealings) < limit; index-- {
+	for index := len(v.queue) - 1; index >= v.jobLimit-1 && len(dealings) < limit; index-- {
 		if _, isTaken := v.advanceVerdicts[v.queue[index].Hash]; !isTaken {
 			dealings = append(dealings, newJobDealing(v.queue[index]))
 		}
@@ -209,6 +230,7 @@ func (v *verification) finishJob(result VerifyResult) bool {
 		result.batch = nil // It refers to the dealings' bodies.
 	}
 	v.addResult(result)
+	v.hasShortBurn = result.BurnCPU < shortBurn
 	v.sealedCount = len(v.queue)
 	return true
 }

@@ -238,3 +238,37 @@ func TestDealingsThatAreCheckedInAdvanceGetTheirOwnJobAndVerdict(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyShortBurnsWaitForBatch(t *testing.T) {
+	const memberCount, batchSize = 102, 34
+	for burn, firstJobAfter := range map[time.Duration]int{0: batchSize + 1, shortBurn: 1} {
+		f := newVersionedFixture(t, memberCount, chain.ProtocolVersion3)
+		f.verification.jobLimit = 1
+		own := f.transcript.listByAuthor(KindDealing, f.self)[0]
+		f.HandleResult(f.clock.Instant, VerifyResult{Dealer: f.self, DealingHash: own.Hash, BurnCPU: burn})
+		var jobs []VerifyJob
+		count := 0
+		for ; len(jobs) == 0; count++ {
+			jobs = f.deliverMessages(f.signAs(2+count, Message{Kind: KindDealing, Body: own.Body})).Jobs
+		}
+		if count != firstJobAfter || len(jobs[0].dealings) != count {
+			t.Errorf("with a burn of %v, a job checks %d of %d dealings, expected all of %d", burn, len(jobs[0].dealings), count, firstJobAfter)
+		}
+	}
+}
+
+func TestReadyMemberChecksIncompleteBatch(t *testing.T) {
+	f := newVersionedFixture(t, 102, chain.ProtocolVersion3)
+	own := f.transcript.listByAuthor(KindDealing, f.self)[0]
+	f.verification.jobLimit = 1
+	jobs := []VerifyJob{f.verification.buildJob(own)}
+	for dealer := 2; dealer <= f.memberCount; dealer++ {
+		jobs = append(jobs, f.deliverMessages(f.signAs(dealer, Message{Kind: KindDealing, Body: own.Body})).Jobs...)
+		for ; len(jobs) > 0; jobs = jobs[1:] {
+			jobs = append(jobs, f.HandleResult(f.clock.Instant, jobs[0].Run()).Jobs...)
+		}
+	}
+	if count := f.verification.countResults(); count != f.memberCount {
+		t.Errorf("%d dealings have a result, expected %d", count, f.memberCount)
+	}
+}

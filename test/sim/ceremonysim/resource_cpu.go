@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"time"
 
+	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/system/store"
 	"github.com/tuvara-chain/tuvara/test/sim"
 )
@@ -31,6 +32,9 @@ const (
 	// The check of one dealing also evaluates each of its commitments.
 	checkCost              = 2 * time.Millisecond
 	checkCostPerCommitment = 9 * time.Microsecond
+	// Version 3 checks in batches. These are the means of a batch without vector instructions.
+	batchedCheckCost              = 450 * time.Microsecond
+	batchedCheckCostPerCommitment = 2500 * time.Nanosecond
 )
 
 // minComputeTime saves events: a process runs further actions at once until their cost reaches it.
@@ -83,7 +87,11 @@ func (p *process) runWorker(burn time.Duration, hasCheck bool, finish func()) {
 		return
 	}
 	var cost time.Duration
-	if hasCheck {
+	switch {
+	case !hasCheck:
+	case p.announcement.ProtocolVersion >= chain.ProtocolVersion3:
+		cost = batchedCheckCost + time.Duration(p.announcement.Threshold)*batchedCheckCostPerCommitment
+	default:
 		cost = checkCost + time.Duration(p.announcement.Threshold)*checkCostPerCommitment
 	}
 	p.cpuTime += cost
