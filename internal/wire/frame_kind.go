@@ -118,15 +118,15 @@ func IsInventoryFrame(payload []byte) bool {
 	return ClassifyMeshFrame(payload) == getClassifier().inventoryKind
 }
 
-// classifyBatch separates repair and dealings, which are most of a ceremony's bytes, from the other messages.
+// classifyBatch separates dealings, which are most of a ceremony's bytes, and repair from the other messages.
 func (c *frameClassifier) classifyBatch(batch []byte) FrameKind {
 	kind := c.batchKind
 	for number, value := range scanFields(batch) {
 		if number == c.fetchIDField {
-			return fetchReplyFrame
+			kind = fetchReplyFrame
 		}
 		if number == c.messagesField && c.beginsWithDealing(value) {
-			kind = dealingFrame
+			return dealingFrame
 		}
 	}
 	return kind

@@ -26,8 +26,8 @@ func TestFramesAreClassifiedByTheirPayload(t *testing.T) {
 	dealing := &SignedMessage{Kind: uint32(chain.KindDealing), Author: 1, Body: make([]byte, 1000)}
 	partial := &BeaconFrame{Epoch: 1, Round: 2, Payload: &BeaconFrame_PartialSignature{PartialSignature: []byte{1}}}
 	for expected, kind := range map[string]FrameKind{
-		"ceremony_dealing":         ClassifyMeshFrame(encodeBatchFrame(t, dealing, 0)),
-		"ceremony_fetch_reply":     ClassifyMeshFrame(encodeBatchFrame(t, dealing, 7)),
+		"ceremony_dealing":         ClassifyMeshFrame(encodeBatchFrame(t, dealing, 7)),
+		"ceremony_fetch_reply":     ClassifyMeshFrame(encodeBatchFrame(t, &SignedMessage{Kind: uint32(chain.KindReport)}, 7)),
 		"ceremony_batch":           ClassifyMeshFrame(encodeBatchFrame(t, &SignedMessage{Kind: uint32(chain.KindReport)}, 0)),
 		"beacon_partial_signature": ClassifyMeshFrame(encodeMessage(t, &MeshFrame{Payload: &MeshFrame_Beacon{Beacon: partial}})),
 		"member":                   ClassifyMeshFrame(encodeMessage(t, &MeshFrame{Payload: &MeshFrame_Member{Member: &MemberReport{}}})),
