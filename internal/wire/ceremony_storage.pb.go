@@ -201,6 +201,8 @@ func (x *StoredVerification) GetComplaint() []byte {
 // StoredSummary is the part of a ceremony that stays after its transcript is pruned.
 type StoredSummary struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
+	// Counts the writes. Of two stored summaries, that with the higher revision applies.
+	Revision uint64 `protobuf:"varint,31,opt,name=revision,proto3" json:"revision,omitempty"`
 	// True if a process has used this disk since before ceremony_start, and no other instance has voted.
 	MayAbort           bool       `protobuf:"varint,1,opt,name=may_abort,json=mayAbort,proto3" json:"may_abort,omitempty"`
 	Precedence         Precedence `protobuf:"varint,22,opt,name=precedence,proto3,enum=tuvara.v1.Precedence" json:"precedence,omitempty"`
@@ -264,6 +266,13 @@ func (x *StoredSummary) ProtoReflect() protoreflect.Message {
 // Deprecated: Use StoredSummary.ProtoReflect.Descriptor instead.
 func (*StoredSummary) Descriptor() ([]byte, []int) {
 	return file_ceremony_storage_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *StoredSummary) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
 }
 
 func (x *StoredSummary) GetMayAbort() bool {
@@ -433,8 +442,9 @@ const file_ceremony_storage_proto_rawDesc = "" +
 	"\x06dealer\x18\x01 \x01(\rR\x06dealer\x12!\n" +
 	"\fdealing_hash\x18\x02 \x01(\fR\vdealingHash\x12\x14\n" +
 	"\x05share\x18\x03 \x01(\fR\x05share\x12\x1c\n" +
-	"\tcomplaint\x18\x04 \x01(\fR\tcomplaint\"\x99\x06\n" +
-	"\rStoredSummary\x12\x1b\n" +
+	"\tcomplaint\x18\x04 \x01(\fR\tcomplaint\"\xb5\x06\n" +
+	"\rStoredSummary\x12\x1a\n" +
+	"\brevision\x18\x1f \x01(\x04R\brevision\x12\x1b\n" +
 	"\tmay_abort\x18\x01 \x01(\bR\bmayAbort\x125\n" +
 	"\n" +
 	"precedence\x18\x16 \x01(\x0e2\x15.tuvara.v1.PrecedenceR\n" +

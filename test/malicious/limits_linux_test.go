@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
-	"github.com/tuvara-chain/tuvara/internal/system/store"
 	"github.com/tuvara-chain/tuvara/internal/testnet/observer"
 )
 
@@ -48,13 +47,19 @@ func (c *attackedCeremony) runLastingFlood(ctx context.Context, t *testing.T, pa
 	}
 	_, err := c.Connect(publisher).PutAddresses(ctx, []string{publisher.PeerAddress, publisher.SpareAddress})
 	err = errors.Join(err, c.WaitForNewestRecords(ctx, c.honest), observer.Sleep(ctx, *floodDurationFlag-time.Since(startedAt)), checkFloods())
-	database, statErr := os.Stat(filepath.Join(c.Launcher.DataPath(c.victim), store.FileName))
+	var diskSize int64
+	statErr := filepath.Walk(c.Launcher.DataPath(c.victim), func(_ string, info os.FileInfo, err error) error {
+		if err == nil && !info.IsDir() {
+			diskSize += info.Size()
+		}
+		return err
+	})
 	if err := errors.Join(err, statErr); err != nil {
 		return err
 	}
 	cost, elapsed := c.readVictimCost(t), time.Since(startedAt)
-	t.Logf("in %v the victim used %v of CPU time, a peak RSS of %d MiB and %d KiB of disk", elapsed, cost.cpuTime, cost.peakMemory>>20, database.Size()>>10)
-	if cpuLimit := floodCPUBurst + elapsed/floodCPUDivisor; cost.cpuTime > cpuLimit || cost.peakMemory > floodMemoryLimit || database.Size() > floodDiskLimit {
+	t.Logf("in %v the victim used %v of CPU time, a peak RSS of %d MiB and %d KiB of disk", elapsed, cost.cpuTime, cost.peakMemory>>20, diskSize>>10)
+	if cpuLimit := floodCPUBurst + elapsed/floodCPUDivisor; cost.cpuTime > cpuLimit || cost.peakMemory > floodMemoryLimit || diskSize > floodDiskLimit {
 		t.Errorf("expected at most %v, %d MiB and %d KiB", cpuLimit, floodMemoryLimit>>20, floodDiskLimit>>10)
 	}
 	_, err = c.finish(ctx)

@@ -181,19 +181,23 @@ func (d olderDatabase) checkUpgrade(directory string) error {
 		return err
 	}
 	defer database.Close()
-	roundCount := 0
+	roundCount, messageCount := 0, 0
 	for _, expected := range d.records {
 		value, err := database.Get(expected.Bucket, expected.Key)
 		if expected.Bucket == "beacon_rounds" {
 			roundCount++
 			value, err = database.GetRounds().Get(binary.BigEndian.Uint64(expected.Key), binary.BigEndian.Uint64(expected.Key[8:]))
 		}
+		if expected.Bucket == "ceremonies" && expected.Key[8] == 't' {
+			messageCount++
+			value, err = readTranscriptValue(database, binary.BigEndian.Uint64(expected.Key), string(expected.Key[8:]))
+		}
 		if err != nil || value == nil || !bytes.Equal(value, expected.Value) {
 			return fmt.Errorf("key %x of bucket %s is %.8x with error %w, expected %.8x", expected.Key, expected.Bucket, value, err, expected.Value)
 		}
 	}
-	if roundCount == 0 {
-		return errors.New("the earlier database has no round")
+	if roundCount == 0 || messageCount == 0 {
+		return errors.New("the earlier database has no round or no transcript")
 	}
 	return nil
 }

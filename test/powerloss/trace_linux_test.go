@@ -27,9 +27,10 @@ const (
 
 // A task is one of these words, followed by its arguments.
 const (
-	sequencesTask = "sequences"
-	roundsTask    = "rounds"
-	upgradeTask   = "upgrade"
+	sequencesTask  = "sequences"
+	roundsTask     = "rounds"
+	transcriptTask = "transcript"
+	upgradeTask    = "upgrade"
 )
 
 func TestMain(m *testing.M) {
@@ -47,6 +48,8 @@ func runTask(directory, task string) error {
 	switch name, arguments, _ := strings.Cut(task, " "); name {
 	case roundsTask:
 		return writeRounds(directory, os.Stdout)
+	case transcriptTask:
+		return writeTranscript(directory, os.Stdout)
 	case upgradeTask:
 		var id chain.ValidatorID
 		idText, chainID, _ := strings.Cut(arguments, " ")

@@ -22,7 +22,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/dkg"
 	"github.com/tuvara-chain/tuvara/internal/protocol/dissemination"
@@ -75,7 +74,7 @@ type Config struct {
 }
 
 // Output lists the effects of one event. The caller writes the Records of all outputs in order, and those of one
-// output atomically.
+// output atomically, except that a crash may keep only those with IsInTranscript.
 type Output struct {
 	Records []Record
 	// MustSync means that these and all earlier Records must be synced before any of these or later Envelopes is
@@ -122,9 +121,9 @@ type Ceremony struct {
 	outcome           *outcome
 	outbox            outbox
 
-	isShareDeferred     bool
-	isRetired           bool
-	storedEvidenceCount int
+	isShareDeferred bool
+	isRetired       bool
+	stored          storedState
 }
 
 // New restores a ceremony from the records that earlier outputs stored, if any. The caller then calls HandleTimer,
@@ -244,17 +243,7 @@ func (c *Ceremony) setClock(now timing.Instant) {
 }
 
 func (c *Ceremony) takeOutput() Output {
-	// The messages of a proof of misbehaviour are copied to records that are never pruned.
-	for _, item := range c.transcript.evidence[c.storedEvidenceCount:] {
-		for _, message := range item.messages {
-			c.outbox.storeMessage(evidencePrefix, message)
-		}
-	}
-	c.storedEvidenceCount = len(c.transcript.evidence)
-	hasChanged := c.outcome.takeChange(c.State() != api.StateRunning)
-	if hasChanged {
-		c.outbox.output.Records = append(c.outbox.output.Records, c.EncodeSummary())
-	}
+	c.storeChanges()
 	output := c.outbox.takeOutput(c.peers.listConnected)
 	output.WakeAt = c.computeWakeTime()
 	c.clock.wakeAt = output.WakeAt

@@ -11,6 +11,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/wire"
 )
@@ -21,6 +22,10 @@ const (
 	TranscriptPrefix = "t"
 	// ResultPrefix starts the keys of the records that an archived ceremony needs.
 	ResultPrefix = "r"
+
+	// ProgressKey holds the summary of a member without a certificate, which changes with every verification. It is stored with
+	// the transcript, so that a vote needs one sync, but an archived ceremony needs it too.
+	ProgressKey = ResultPrefix + "p"
 
 	messagePrefix      = TranscriptPrefix + "m"
 	verificationPrefix = TranscriptPrefix + "v"
@@ -34,6 +39,45 @@ const (
 type Record struct {
 	Key   string
 	Value []byte
+}
+
+// IsInTranscript reports whether the record belongs in the transcript's file.
+func (r Record) IsInTranscript() bool {
+	return strings.HasPrefix(r.Key, TranscriptPrefix) || r.Key == ProgressKey
+}
+
+// IsCertificate reports whether the record holds a certificate.
+func (r Record) IsCertificate() bool { return strings.HasPrefix(r.Key, certificatePrefix) }
+
+// storedState is what the records of earlier outputs hold.
+type storedState struct {
+	evidenceCount int
+	// summaryKey is that of the newest summary.
+	summaryKey string
+}
+
+// storeChanges adds the records of new evidence and of a changed summary to the output.
+func (c *Ceremony) storeChanges() {
+	// The messages of a proof of misbehaviour are copied to records that are never pruned.
+	for _, item := range c.transcript.evidence[c.stored.evidenceCount:] {
+		for _, message := range item.messages {
+			c.outbox.storeMessage(evidencePrefix, message)
+		}
+	}
+	c.stored.evidenceCount = len(c.transcript.evidence)
+
+	// A reader that finds a certificate does not look for ProgressKey.
+	isMisplaced := c.Certificate() != nil && c.stored.summaryKey == ProgressKey
+	if !c.outcome.takeChange(c.State() != api.StateRunning) && !isMisplaced {
+		return
+	}
+	c.outcome.summary.Revision++
+	record := c.EncodeSummary()
+	if c.isParticipant() && c.Certificate() == nil {
+		record.Key = ProgressKey
+	}
+	c.stored.summaryKey = record.Key
+	c.outbox.storeRecord(record.Key, record.Value)
 }
 
 func (o *outbox) storeRecord(key string, value []byte) {
@@ -102,6 +146,7 @@ type storedMessage struct {
 // restore replays stored records. Signatures were checked before they were stored, and the store detects corruption.
 func (c *Ceremony) restore(records []Record) error {
 	var messages []storedMessage
+	var results []VerifyResult
 	var certificates []*chain.Certificate
 	for _, record := range records {
 		var err error
@@ -111,13 +156,15 @@ func (c *Ceremony) restore(records []Record) error {
 			message, err = c.parameters.decodeStoredMessage(record.Value)
 			messages = append(messages, storedMessage{message, record.Key})
 		case strings.HasPrefix(record.Key, verificationPrefix):
-			err = c.verification.restoreResult(record.Value)
+			var result VerifyResult
+			result, err = c.parameters.decodeStoredResult(record.Value)
+			results = append(results, result)
 		case strings.HasPrefix(record.Key, certificatePrefix):
 			var certificate *chain.Certificate
 			certificate, err = c.parameters.decodeStoredCertificate(record.Value)
 			certificates = append(certificates, certificate)
-		case record.Key == summaryKey:
-			err = c.outcome.restoreSummary(record.Value)
+		case record.Key == summaryKey, record.Key == ProgressKey:
+			err = c.restoreSummary(record)
 		default:
 			return fmt.Errorf("record key %q is unknown", record.Key)
 		}
@@ -125,18 +172,29 @@ func (c *Ceremony) restore(records []Record) error {
 			return fmt.Errorf("record %q: %w", record.Key, err)
 		}
 	}
-	if err := c.restoreMessages(messages); err != nil {
-		return err
-	}
+	c.restoreResults(results, messages)
+	c.restoreMessages(messages)
 	for _, certificate := range certificates {
 		c.adoptCertificate(certificate)
 	}
-	c.storedEvidenceCount = len(c.transcript.evidence)
 	return nil
 }
 
+// restoreResults omits those whose dealing was lost to damage. That dealing is fetched and verified again.
+func (c *Ceremony) restoreResults(results []VerifyResult, messages []storedMessage) {
+	isStored := map[chain.Hash]bool{}
+	for _, stored := range messages {
+		isStored[stored.Hash] = true
+	}
+	for _, result := range results {
+		if isStored[result.DealingHash] {
+			c.verification.addResult(result)
+		}
+	}
+}
+
 // restoreMessages starts each kind with the messages of the stored evidence, so that the limits keep those.
-func (c *Ceremony) restoreMessages(messages []storedMessage) error {
+func (c *Ceremony) restoreMessages(messages []storedMessage) {
 	priorities := map[chain.Hash]int{}
 	for _, stored := range messages {
 		if strings.HasPrefix(stored.key, evidencePrefix) {
@@ -153,13 +211,19 @@ func (c *Ceremony) restoreMessages(messages []storedMessage) error {
 		case stored.Kind == KindProposal && len(c.transcript.listVariants(stored.Message)) > maxViolations:
 			// An old database can hold any number of variants.
 		case stored.verdict != verdictUnchecked && c.transcript.find(KindDealing, stored.Subject) == nil:
-			return fmt.Errorf("dealing %s of a stored complaint is missing", stored.Subject)
+			// The complaint's dealing was lost to damage.
 		default:
 			c.adopt(stored.Message)
 			lastAdopted = stored.Hash
 		}
 	}
-	return nil
+	// A crash can fall between a message's record and its copy as evidence.
+	for _, item := range c.transcript.evidence {
+		if slices.ContainsFunc(item.messages, func(message *Message) bool { return priorities[message.Hash] == 0 }) {
+			break
+		}
+		c.stored.evidenceCount++
+	}
 }
 
 func (p *parameters) decodeStoredMessage(data []byte) (*Message, error) {
@@ -182,22 +246,21 @@ func (p *parameters) decodeStoredMessage(data []byte) (*Message, error) {
 	return message, nil
 }
 
-func (v *verification) restoreResult(data []byte) error {
+func (p *parameters) decodeStoredResult(data []byte) (VerifyResult, error) {
 	var stored wire.StoredVerification
 	if err := proto.Unmarshal(data, &stored); err != nil {
-		return err
+		return VerifyResult{}, err
 	}
 	hasComplaint := len(stored.GetComplaint()) > 0
-	if len(stored.GetDealingHash()) != hashSize || (!hasComplaint && !v.hasOwnShareCount(stored.GetShare())) {
-		return fmt.Errorf("dealing_hash has %d bytes and share has %d, expected 32, and 32 for each share",
+	if len(stored.GetDealingHash()) != hashSize || (!hasComplaint && !p.hasOwnShareCount(stored.GetShare())) {
+		return VerifyResult{}, fmt.Errorf("dealing_hash has %d bytes and share has %d, expected 32, and 32 for each share",
 			len(stored.GetDealingHash()), len(stored.GetShare()))
 	}
 	result := VerifyResult{Dealer: int(stored.GetDealer()), DealingHash: chain.Hash(stored.GetDealingHash()), Complaint: stored.GetComplaint()}
 	if !hasComplaint {
 		result.Shares = splitShares(stored.GetShare())
 	}
-	v.addResult(result)
-	return nil
+	return result, nil
 }
 
 // hasOwnShareCount reports whether data has the size of this member's joined shares.
@@ -218,9 +281,10 @@ func (p *parameters) decodeStoredCertificate(data []byte) (*chain.Certificate, e
 	return certificate, nil
 }
 
-func (o *outcome) restoreSummary(data []byte) error {
-	summary := &wire.StoredSummary{}
-	if err := proto.Unmarshal(data, summary); err != nil {
+// restoreSummary keeps the highest revision.
+func (c *Ceremony) restoreSummary(record Record) error {
+	o, summary := c.outcome, &wire.StoredSummary{}
+	if err := proto.Unmarshal(record.Value, summary); err != nil {
 		return err
 	}
 	for _, dealer := range slices.Concat(summary.Absent, summary.Qualified, summary.Disqualified) {
@@ -233,7 +297,10 @@ func (o *outcome) restoreSummary(data []byte) error {
 		return fmt.Errorf("result_digest %x, transcript_hash %x and %d commitments do not form a key",
 			summary.ResultDigest, summary.TranscriptHash, len(summary.Commitments))
 	}
-	o.summary = summary
-	o.isDirty = false
+	if summary.Revision >= o.summary.Revision {
+		o.summary = summary
+		o.isDirty = false
+		c.stored.summaryKey = record.Key
+	}
 	return nil
 }

@@ -240,9 +240,9 @@ func (*testMember) ListLinks() (links []beacon.Link) {
 	return links
 }
 
-func (*testMember) RedialPeers([]chain.ValidatorID)                        {}
-func (*testMember) LeaseConnections([]chain.ValidatorID, time.Duration)    {}
-func (*testMember) GetRoundTrip(chain.ValidatorID) time.Duration { return 0 }
+func (*testMember) RedialPeers([]chain.ValidatorID)                     {}
+func (*testMember) LeaseConnections([]chain.ValidatorID, time.Duration) {}
+func (*testMember) GetRoundTrip(chain.ValidatorID) time.Duration        { return 0 }
 
 func (*testMember) GetClockOffset(chain.ValidatorID) (time.Duration, bool) { return 0, true }
 func (m *testMember) IsBacklogged(chain.ValidatorID) bool                  { return m.isBacklogged }

@@ -37,6 +37,9 @@ func (r *Runner) storeRecords(records []ceremony.Record, mustSync bool) {
 	stored := make([]store.Record, len(records))
 	for index, record := range records {
 		stored[index] = store.Record{Bucket: Bucket, Key: BuildKey(r.announcement.Epoch, record.Key), Value: record.Value}
+		if record.IsInTranscript() {
+			stored[index].Bucket = store.TranscriptBucket
+		}
 	}
 	if mustSync {
 		config.Queue.Submit(stored, true, nil)

@@ -2,15 +2,17 @@ package ceremonyrunner
 
 import (
 	"encoding/binary"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
+	"github.com/tuvara-chain/tuvara/internal/protocol/standby"
 	"github.com/tuvara-chain/tuvara/internal/system/store"
 )
 
-// Bucket holds the records of all ceremonies, under the keys of BuildKey.
+// Bucket holds the records of all ceremonies that are not in their transcripts, under the keys of BuildKey.
 const Bucket store.Bucket = "ceremonies"
 
 // EpochKeySize is the length of the epoch number at the start of a key.
@@ -25,17 +27,14 @@ func BuildKey(epoch uint64, suffix string) []byte {
 // the ceremony never signs, verifies or sends. Before starting an epoch again, the caller stops its previous runner and
 // syncs the queue.
 func (r *Runtime) Load(announcement *chain.Announcement, isArchived bool) (*Runner, error) {
-	prefix := ""
-	if isArchived {
-		prefix = ceremony.ResultPrefix
-	}
-	var records []ceremony.Record
-	err := r.config.Store.Scan(Bucket, BuildKey(announcement.Epoch, prefix), func(key, value []byte) error {
-		records = append(records, ceremony.Record{Key: string(key[EpochKeySize:]), Value: value})
-		return nil
-	})
+	records, hasLoss, err := r.readRecords(announcement.Epoch, isArchived)
 	if err != nil {
 		return nil, err
+	}
+	getTenure := r.config.GetTenure
+	if hasLoss {
+		// The lost records may be own votes, so this directory is like one that was created after the announcement.
+		getTenure = func(time.Time) standby.Tenure { return standby.TenureLater }
 	}
 	runner := &Runner{
 		runtime: r, announcement: announcement,
@@ -63,7 +62,7 @@ func (r *Runtime) Load(announcement *chain.Announcement, isArchived bool) (*Runn
 			return r.reportsMissingAnnouncement(runner.getMemberID(member))
 		},
 		IsArchived: isArchived,
-		GetTenure:  r.config.GetTenure,
+		GetTenure:  getTenure,
 	}, records)
 	if err != nil {
 		return nil, err
@@ -76,4 +75,38 @@ func (r *Runtime) Load(announcement *chain.Announcement, isArchived bool) (*Runn
 	runner.resultCount = runner.submitted.Status.VerifiedCount
 	runner.durable.Store(runner.submitted)
 	return runner, nil
+}
+
+// readRecords does not open the transcript of an archived ceremony that has a certificate.
+func (r *Runtime) readRecords(epoch uint64, isArchived bool) (records []ceremony.Record, hasLoss bool, _ error) {
+	records, err := r.readResults(epoch)
+	if err != nil || (isArchived && slices.ContainsFunc(records, ceremony.Record.IsCertificate)) {
+		return records, false, err
+	}
+	transcript, err := r.config.Store.ReadTranscript(epoch, func(key string) bool { return !isArchived || key == ceremony.ProgressKey })
+	if err == nil && len(transcript.Records) == 0 {
+		// Pruning may have moved the summary to the database meanwhile.
+		records, err = r.readResults(epoch)
+	}
+	for _, record := range transcript.Records {
+		records = append(records, ceremony.Record(record))
+	}
+	return records, transcript.HasLoss, err
+}
+
+func (r *Runtime) readResults(epoch uint64) (records []ceremony.Record, err error) {
+	err = r.config.Store.Scan(Bucket, BuildKey(epoch, ""), func(key, value []byte) error {
+		records = append(records, ceremony.Record{Key: string(key[EpochKeySize:]), Value: value})
+		return nil
+	})
+	return records, err
+}
+
+// ListPruningRecords returns the records that the database must take over when an epoch's transcript is deleted.
+func ListPruningRecords(source Store, epoch uint64) (kept []store.Record, _ error) {
+	transcript, err := source.ReadTranscript(epoch, func(key string) bool { return key == ceremony.ProgressKey })
+	for _, record := range transcript.Records {
+		kept = append(kept, store.Record{Bucket: Bucket, Key: BuildKey(epoch, record.Key), Value: record.Value})
+	}
+	return kept, err
 }

@@ -3,6 +3,9 @@ package ceremonyrunner
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -30,7 +33,8 @@ func TestLoadSkipsSurplusVariantsOfFloodedDatabase(t *testing.T) {
 					Subject: value[:], Body: ticket, Signature: make([]byte, len(chain.Signature{})),
 				}})
 				for _, prefix := range prefixes {
-					f.queue.Submit([]store.Record{{Bucket: Bucket, Key: binary.BigEndian.AppendUint32(BuildKey(1, prefix), index), Value: stored}}, true, nil)
+					bucket := map[string]store.Bucket{"tm": store.TranscriptBucket, "re": Bucket}[prefix]
+					f.queue.Submit([]store.Record{{Bucket: bucket, Key: binary.BigEndian.AppendUint32(BuildKey(1, prefix), index), Value: stored}}, true, nil)
 				}
 			}
 			f.flushQueue()
@@ -40,5 +44,43 @@ func TestLoadSkipsSurplusVariantsOfFloodedDatabase(t *testing.T) {
 				t.Fatalf("%d proofs remain, and HasWork is %t; expected %d and false", count, f.queue.HasWork(), keptCount-1)
 			}
 		})
+	}
+}
+
+func TestMemberWithLostTranscriptNeverVotesAgain(t *testing.T) {
+	f := newFixture(t)
+	runner := f.startCeremony(1)
+	f.flushQueue()
+	if status, _ := runner.GetStatus(); status.IsNonVoter || len(f.sentMessages) == 0 {
+		t.Fatalf("IsNonVoter is %t after %d messages, expected a voter that has dealt", status.IsNonVoter, len(f.sentMessages))
+	}
+	require.NoError(t, os.Remove(filepath.Join(f.config.Store.(*store.Store).GetDirectory(), store.TranscriptDirectoryName, "1.transcript")))
+	// The second load finds an intact file.
+	for range 2 {
+		runner.Stop()
+		var err error
+		runner, err = f.Load(runner.announcement, false)
+		require.NoError(t, err)
+		f.startRunner(runner)
+		require.NoError(t, f.queue.Flush(true))
+		if status, _ := runner.GetStatus(); !status.IsNonVoter {
+			t.Fatal("the member still votes")
+		}
+	}
+}
+
+func TestSummaryWithoutCertificateOutlivesTheTranscript(t *testing.T) {
+	f := newFixture(t)
+	runner, database := f.startCeremony(1), f.config.Store.(*store.Store)
+	f.finishJob()
+	require.NoError(t, f.queue.Flush(true))
+	for _, step := range []string{"before", "after"} {
+		archived, err := f.Load(runner.announcement, true)
+		require.NoError(t, err)
+		if status := archived.GetResult().Status; status.VerifiedCount != 1 || status.BurnCPU != testBurn {
+			t.Errorf("%s pruning, %d dealings are verified with a burn of %s; expected 1 and %s", step, status.VerifiedCount, status.BurnCPU, testBurn)
+		}
+		kept, err := ListPruningRecords(database, 1)
+		require.NoError(t, errors.Join(err, database.DeleteTranscript(1, kept...)))
 	}
 }

@@ -35,6 +35,7 @@ const invalidFrameLogInterval = time.Minute
 // Store reads the records that the commit queue has written.
 type Store interface {
 	Scan(bucket store.Bucket, prefix []byte, visit func(key, value []byte) error) error
+	ReadTranscript(epoch uint64, isSelected func(key string) bool) (store.Transcript, error)
 }
 
 // Queue is a [commitqueue.Queue]. A simulator wraps it to see each record at the moment of its event.

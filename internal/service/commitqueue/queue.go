@@ -19,8 +19,8 @@ const (
 	DefaultLazyDelay = 200 * time.Millisecond
 	// maxQueuedEffects is the backlog at which ceremony frames are deferred, which bounds memory while the disk stalls.
 	maxQueuedEffects = 4096
-	// maxWriteSize is the size after which later submissions go into another write, because the store copies a write
-	// twice. The dealings of 150 members fit into one.
+	// maxWriteSize is the size after which later submissions go into another write, because the database copies a write
+	// twice. A transcript's records are not copied, and do not count.
 	maxWriteSize = 2 << 20
 	// maxLatencyIncrease limits the effect on the timeouts of one commit that spanned a pause or a stall of the disk.
 	maxLatencyIncrease = 5 * time.Second
@@ -93,7 +93,9 @@ func (q *Queue) addRecords(records []store.Record, maxDelay time.Duration) {
 	}
 	q.writes[len(q.writes)-1] = append(q.writes[len(q.writes)-1], records...)
 	for _, record := range records {
-		q.lastWriteSize += len(record.Value)
+		if record.Bucket != store.TranscriptBucket {
+			q.lastWriteSize += len(record.Value)
+		}
 	}
 	if q.mustSync {
 		return

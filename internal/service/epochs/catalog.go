@@ -62,6 +62,7 @@ type Store interface {
 	Get(bucket store.Bucket, key []byte) ([]byte, error)
 	ReadPage(bucket store.Bucket, after []byte, limit int, order store.Order) ([]store.Record, error)
 	Write(...store.Record) error
+	DeleteTranscript(epoch uint64, records ...store.Record) error
 }
 
 // descriptor is the stored form of a Record's immutable fields, in nanoseconds.
@@ -126,11 +127,11 @@ func (c catalog) writeChange(task lifecycle.Task) error {
 	case lifecycle.ChangePruneRounds:
 		records = append(records, encodeMarkerDeletion(task.Record, tagRoundsResumed))
 	case lifecycle.ChangePruneTranscript:
-		deletions, err := c.listDeletions(ceremonyrunner.Bucket, ceremonyrunner.BuildKey(task.Epoch, ceremony.TranscriptPrefix))
+		kept, err := ceremonyrunner.ListPruningRecords(c.store, task.Epoch)
 		if err != nil {
 			return err
 		}
-		records = append(records, deletions...)
+		return c.store.DeleteTranscript(task.Epoch, append(records, kept...)...)
 	}
 	return c.store.Write(records...)
 }

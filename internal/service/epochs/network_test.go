@@ -56,13 +56,25 @@ type hookedStore struct {
 	node *testNode
 }
 
-func (s hookedStore) Write(records ...store.Record) error {
+func (s hookedStore) callWriteHook() error {
 	if hook := s.node.beforeWrite.Load(); hook != nil {
-		if err := (*hook)(); err != nil {
-			return err
-		}
+		return (*hook)()
+	}
+	return nil
+}
+
+func (s hookedStore) Write(records ...store.Record) error {
+	if err := s.callWriteHook(); err != nil {
+		return err
 	}
 	return s.Store.Write(records...)
+}
+
+func (s hookedStore) DeleteTranscript(epoch uint64, records ...store.Record) error {
+	if err := s.callWriteHook(); err != nil {
+		return err
+	}
+	return s.Store.DeleteTranscript(epoch, records...)
 }
 
 func (s hookedStore) Get(bucket store.Bucket, key []byte) ([]byte, error) {

@@ -1,11 +1,15 @@
 package epochs
 
 import (
+	"errors"
+	"log/slog"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
 	"github.com/tuvara-chain/tuvara/internal/require"
 	"github.com/tuvara-chain/tuvara/internal/service/ceremonyrunner"
 	"github.com/tuvara-chain/tuvara/internal/system/store"
@@ -88,14 +92,15 @@ func TestMemberWithDeferredShareServesItsTranscript(t *testing.T) {
 			peer.stop()
 		}
 		// This leaves the disk of a member that was stopped before its first burn.
-		var deletions []store.Record
-		for _, prefix := range []string{"rs", "tv"} {
-			require.NoError(t, holder.config.Store.Scan(ceremonyrunner.Bucket, ceremonyrunner.BuildKey(1, prefix), func(key, _ []byte) error {
-				deletions = append(deletions, store.Record{Bucket: ceremonyrunner.Bucket, Key: key})
-				return nil
-			}))
+		var kept []store.Record
+		isKept := func(key string) bool { return key != ceremony.ProgressKey && !strings.HasPrefix(key, "tv") }
+		for _, record := range requireValue(holder.config.Store.ReadTranscript(1, isKept)).Records {
+			kept = append(kept, store.Record{Bucket: store.TranscriptBucket, Key: ceremonyrunner.BuildKey(1, record.Key), Value: record.Value})
 		}
-		network.storeOlderEpochs(holder, 0, deletions...)
+		holder.stop()
+		database := requireValue(store.Open(t.Context(), slog.Default(), holder.directory, holder.key.ID(), network.file.ChainID))
+		summaryDeletion := store.Record{Bucket: ceremonyrunner.Bucket, Key: ceremonyrunner.BuildKey(1, "rs")}
+		require.NoError(t, errors.Join(database.DeleteTranscript(1, summaryDeletion), database.Write(kept...), database.Close()))
 		network.restartNode(holder)
 
 		requireValue(returning.Announce(missed))

@@ -1,4 +1,4 @@
-// Package diskio has the system calls with which the database and the round files control the page cache.
+// Package diskio has what the database, the round files and the transcript files share: names, syncs and the page cache.
 package diskio
 
 import (

@@ -19,10 +19,7 @@ import (
 	"log/slog"
 	"maps"
 	"os"
-	"path/filepath"
 	"slices"
-	"strconv"
-	"strings"
 	"sync"
 	"time"
 
@@ -30,7 +27,6 @@ import (
 )
 
 const (
-	fileSuffix = ".rounds"
 	// maxValueSize leaves a head room for more records than a data page has.
 	maxValueSize = 1024
 	// maxConcurrentLoads lets the files' syncs at Open share the device's cache flushes.
@@ -82,7 +78,7 @@ func Open(config Config) (*Directory, error) {
 	if config.ValueSize < 1 || config.ValueSize > maxValueSize {
 		return nil, fmt.Errorf("value size is %d, expected 1 to %d", config.ValueSize, maxValueSize)
 	}
-	epochs, err := listEpochs(config.Path)
+	epochs, err := GetPaths(config.Path).ListEpochs()
 	if err != nil {
 		return nil, err
 	}
@@ -105,29 +101,9 @@ func Open(config Config) (*Directory, error) {
 	return d, diskio.SyncPath(config.Path)
 }
 
-// RemoveFiles durably deletes all round files in the directory at path, which must not be open.
-func RemoveFiles(path string) error {
-	epochs, err := listEpochs(path)
-	for _, epoch := range epochs {
-		err = errors.Join(err, os.Remove(filepath.Join(path, formatFileName(epoch))))
-	}
-	if len(epochs) == 0 {
-		return err
-	}
-	return errors.Join(err, diskio.SyncPath(path))
-}
-
-func formatFileName(epoch uint64) string { return strconv.FormatUint(epoch, 10) + fileSuffix }
-
-func listEpochs(path string) (epochs []uint64, _ error) {
-	entries, err := os.ReadDir(path)
-	for _, entry := range entries {
-		epoch, err := strconv.ParseUint(strings.TrimSuffix(entry.Name(), fileSuffix), 10, 64)
-		if err == nil && entry.Name() == formatFileName(epoch) {
-			epochs = append(epochs, epoch)
-		}
-	}
-	return epochs, err
+// GetPaths returns the names of the round files in directory.
+func GetPaths(directory string) diskio.EpochFiles {
+	return diskio.EpochFiles{Directory: directory, Suffix: ".rounds"}
 }
 
 func (d *Directory) findFile(epoch uint64) *epochFile {

@@ -19,7 +19,6 @@ import (
 )
 
 const (
-	fileMode = 0o600
 	// minCheckpointInterval is the number of data pages after a checkpoint at which the next one is due. A large index
 	// lengthens it, so that checkpoints take at most a third of the file.
 	minCheckpointInterval = 32
@@ -49,15 +48,14 @@ type epochFile struct {
 }
 
 func newEpochFile(config Config, epoch uint64) *epochFile {
-	f := &epochFile{path: filepath.Join(config.Path, formatFileName(epoch)), format: format{config.ID, epoch, config.ValueSize}}
+	f := &epochFile{path: GetPaths(config.Path).GetPath(epoch), format: format{config.ID, epoch, config.ValueSize}}
 	f.synced.Store(&snapshot{head: head{headFields: headFields{PageCount: headPageCount, CheckpointStart: headPageCount, CheckpointEnd: headPageCount}}})
 	return f
 }
 
 func (f *epochFile) openFile(flags int) (*os.File, error) {
-	file, err := os.OpenFile(f.path, flags|syscall.O_NOFOLLOW, fileMode)
+	file, err := diskio.OpenPrivate(f.path, flags)
 	if err == nil {
-		diskio.DisableAccessTime(file)
 		diskio.DisableReadahead(file)
 	}
 	return file, err

@@ -34,7 +34,7 @@ func (f *epochFile) recoverContent(minHighestRound uint64) (damage damageReport,
 		return damage, err
 	}
 	defer file.Close()
-	if err := f.prepareFile(file); err != nil {
+	if f.size, err = diskio.RecoverFile(file); err != nil {
 		return damage, err
 	}
 	newest, heads, err := f.readHeads(file)
@@ -73,20 +73,6 @@ func (f *epochFile) recoverContent(minHighestRound uint64) (damage damageReport,
 		return damage, err
 	}
 	return damage, f.commitSnapshot(file, loaded)
-}
-
-// prepareFile makes reads return what is on the device. The cache may hold unsynced pages of a process that was killed,
-// and after a failed write Linux keeps the page there as if it were written.
-func (f *epochFile) prepareFile(file *os.File) error {
-	info, err := file.Stat()
-	if err != nil {
-		return err
-	}
-	f.size = info.Size()
-	if info.Mode().Perm() != fileMode {
-		_ = file.Chmod(fileMode) // Fails for another user's file. Rounds are public.
-	}
-	return cmp.Or(diskio.SyncData(file), diskio.DropCachedPages(file))
 }
 
 // readHeads returns a newest head with the sequence 0 if both are damaged.

@@ -50,7 +50,7 @@ func buildRecords(epoch, first, last uint64) (records []Record) {
 	return records
 }
 
-func getFilePath(config Config) string { return filepath.Join(config.Path, formatFileName(testEpoch)) }
+func getFilePath(config Config) string { return GetPaths(config.Path).GetPath(testEpoch) }
 
 func readFile(t *testing.T, path string) []byte {
 	content, err := os.ReadFile(path)
@@ -161,7 +161,7 @@ func TestDamagedPageLosesOnlyItsOwnRounds(t *testing.T) {
 		for pageIndex, expectedCount := range map[uint64]int{0: 0, 1: 0, headPageCount: pageCapacity, synced.CheckpointStart: 0, synced.PageCount - 1: pageCapacity} {
 			damaged := bytes.Clone(intact)
 			damagePage(damaged[pageIndex*pageSize:][:pageSize])
-			require.NoError(t, os.WriteFile(getFilePath(config), damaged, fileMode))
+			require.NoError(t, os.WriteFile(getFilePath(config), damaged, 0o600))
 			if count := requireRepair(t, config, openDirectory(t, config), highestRound); count != expectedCount {
 				t.Errorf("a %s in page %d loses %d rounds, expected %d", name, pageIndex, count, expectedCount)
 			}
@@ -174,7 +174,7 @@ func TestLostOrForeignFileKeepsTheHighestRound(t *testing.T) {
 		config := newConfig(t.TempDir())
 		config.ID = id
 		require.NoError(t, openDirectory(t, config).Write(epoch, buildRecords(epoch+1, 1, 300)...))
-		return readFile(t, filepath.Join(config.Path, formatFileName(epoch)))
+		return readFile(t, GetPaths(config.Path).GetPath(epoch))
 	}
 	config := newConfig(t.TempDir())
 	directory, path := openDirectory(t, config), getFilePath(config)
@@ -189,7 +189,7 @@ func TestLostOrForeignFileKeepsTheHighestRound(t *testing.T) {
 		"other epoch":  readOtherFile(config.ID, testEpoch+1), "other directory": readOtherFile("other", testEpoch),
 	} {
 		t.Run(name, func(t *testing.T) {
-			require.NoError(t, os.WriteFile(path, content, fileMode))
+			require.NoError(t, os.WriteFile(path, content, 0o600))
 			if content == nil {
 				require.NoError(t, os.Remove(path))
 			}
@@ -204,7 +204,7 @@ func TestChangeOfOpenFileGivesErrors(t *testing.T) {
 	for name, change := range map[string]func(path string, older []byte) error{
 		"deleted":    func(path string, _ []byte) error { return os.Remove(path) },
 		"empty":      func(path string, _ []byte) error { return os.Truncate(path, 0) },
-		"older copy": func(path string, older []byte) error { return os.WriteFile(path, older, fileMode) },
+		"older copy": func(path string, older []byte) error { return os.WriteFile(path, older, 0o600) },
 	} {
 		config := newConfig(t.TempDir())
 		directory := openDirectory(t, config)
@@ -247,7 +247,7 @@ func TestOpenReadsNoPageBeforeTheCheckpoint(t *testing.T) {
 	highestRound := fillFile(t, openDirectory(t, config), testEpoch)
 	content := readFile(t, getFilePath(config))
 	clear(content[headPageCount*pageSize:][:minCheckpointInterval*pageSize])
-	require.NoError(t, os.WriteFile(getFilePath(config), content, fileMode))
+	require.NoError(t, os.WriteFile(getFilePath(config), content, 0o600))
 	if ranges := openDirectory(t, config).ListRanges(testEpoch); !slices.Equal(ranges, []Range{{1, highestRound}}) {
 		t.Errorf("the ranges are %v, expected those of the checkpoint", ranges)
 	}
@@ -318,9 +318,9 @@ func TestFilesArePrivateAndOthersAreLeftAlone(t *testing.T) {
 	config := newConfig(t.TempDir())
 	require.NoError(t, openDirectory(t, config).Write(testEpoch, buildRecord(testEpoch, 1)))
 	require.NoError(t, os.Chmod(getFilePath(config), 0o666))
-	otherNames := []string{"07" + fileSuffix, "7", "notes"}
+	otherNames := []string{"07.rounds", "7", "notes"}
 	for _, name := range otherNames {
-		require.NoError(t, os.WriteFile(filepath.Join(config.Path, name), nil, fileMode))
+		require.NoError(t, os.WriteFile(filepath.Join(config.Path, name), nil, 0o600))
 	}
 	directory := openDirectory(t, config)
 	if info, err := os.Stat(getFilePath(config)); err != nil || info.Mode().Perm() != 0o600 {
@@ -330,7 +330,7 @@ func TestFilesArePrivateAndOthersAreLeftAlone(t *testing.T) {
 	if err := directory.Write(testEpoch, buildRecord(testEpoch, 2)); !errors.Is(err, ErrClosed) {
 		t.Errorf("Write returned %v, expected ErrClosed", err)
 	}
-	require.NoError(t, RemoveFiles(config.Path))
+	require.NoError(t, GetPaths(config.Path).RemoveAll())
 	if entries, err := os.ReadDir(config.Path); err != nil || len(entries) != len(otherNames) {
 		t.Errorf("the directory has %v, %v; expected only %v", entries, err, otherNames)
 	}

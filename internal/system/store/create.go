@@ -12,7 +12,6 @@ import (
 	"go.etcd.io/bbolt"
 
 	"github.com/tuvara-chain/tuvara/chain"
-	"github.com/tuvara-chain/tuvara/internal/system/roundfile"
 )
 
 // identity is the metadata with which a database is created.
@@ -30,12 +29,12 @@ func (s *Store) createDatabase(id chain.ValidatorID, chainID string) error {
 }
 
 // replaceDatabase builds a database under a temporary name, lets fill add to it, renames it to path and opens it as s.file.
-// So a crash leaves either the earlier state or a complete database. The round files of any other database are deleted first.
+// So a crash leaves either the earlier state or a complete database. The round and transcript files of any other database are deleted first.
 func (s *Store) replaceDatabase(path string, metadata identity, fill func(*bbolt.DB) error) error {
-	if err := s.prepareRoundDirectory(); err != nil {
+	if err := s.prepareSubdirectories(); err != nil {
 		return err
 	}
-	if err := roundfile.RemoveFiles(s.getRoundPath()); err != nil {
+	if err := s.removeEpochFiles(); err != nil {
 		return err
 	}
 	temporaryPath := path + temporarySuffix
@@ -44,10 +43,10 @@ func (s *Store) replaceDatabase(path string, metadata identity, fill func(*bbolt
 	}
 	if err := buildDatabase(temporaryPath, metadata, fill); err != nil {
 		// The cause may be a full disk, on which the earlier release must still be able to run.
-		_ = errors.Join(os.Remove(temporaryPath), roundfile.RemoveFiles(s.getRoundPath()))
+		_ = errors.Join(os.Remove(temporaryPath), s.removeEpochFiles())
 		return err
 	}
-	// The round directory's entry must be durable before the rename is.
+	// The subdirectories' entries must be durable before the rename is.
 	if err := errors.Join(s.directoryLock.Sync(), syncParent(s.GetDirectory())); err != nil {
 		return err
 	}

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/tuvara-chain/tuvara/internal/system/diskio"
+	"github.com/tuvara-chain/tuvara/internal/system/roundfile"
 )
 
 // ResolvePath returns a clean, absolute path for the file that the kernel finds at path, which need not exist.
@@ -64,6 +65,34 @@ func createDirectory(path string) error {
 		}
 	}
 	return os.MkdirAll(path, 0o700)
+}
+
+// prepareSubdirectories creates those of the rounds and transcripts if needed, checks their owners and makes them private.
+// It does not sync.
+func (s *Store) prepareSubdirectories() error {
+	return errors.Join(prepareSubdirectory(s.getRoundPath()), prepareSubdirectory(s.getTranscriptPaths().Directory))
+}
+
+func prepareSubdirectory(path string) error {
+	const mode = 0o700
+	if err := os.Mkdir(path, mode); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	directory, err := os.OpenFile(path, os.O_RDONLY|syscall.O_DIRECTORY, 0)
+	if err != nil {
+		return fmt.Errorf("%s must be a directory: %w", filepath.Base(path), err)
+	}
+	defer directory.Close()
+	if err := checkOwner(directory); err != nil {
+		return err
+	}
+	_ = directory.Chmod(mode) // Fails for another user's mount point. The files in it are private too.
+	return nil
+}
+
+// removeEpochFiles durably deletes all round files and transcript files, which must not be open.
+func (s *Store) removeEpochFiles() error {
+	return errors.Join(roundfile.GetPaths(s.getRoundPath()).RemoveAll(), s.getTranscriptPaths().RemoveAll())
 }
 
 // syncParent skips a parent that is unreadable or on a read-only file system, as
@@ -157,6 +186,6 @@ func restrictMode(path string) error {
 func isSharedDirectory(path string, mode fs.FileMode) bool {
 	entries, err := os.ReadDir(path)
 	return err != nil || mode&fs.ModeSticky != 0 || slices.ContainsFunc(entries, func(entry fs.DirEntry) bool {
-		return !slices.Contains([]string{FileName, RoundDirectoryName, TokenFileName, TakeoverFileName, spareFileName, "lost+found"}, entry.Name())
+		return !slices.Contains([]string{FileName, RoundDirectoryName, TranscriptDirectoryName, TokenFileName, TakeoverFileName, spareFileName, "lost+found"}, entry.Name())
 	})
 }

@@ -72,10 +72,20 @@ func openDirectory(ctx context.Context, logger *slog.Logger, directory string, i
 	if err := store.openDatabase(ctx, logger, id, chainID); err != nil {
 		return nil, errors.Join(err, unlockAndClose(store.directoryLock))
 	}
-	if err := store.openRounds(logger); err != nil {
+	if err := store.openEpochFiles(logger); err != nil {
 		return nil, errors.Join(err, store.Close())
 	}
 	return store, nil
+}
+
+func (s *Store) openEpochFiles(logger *slog.Logger) error {
+	if err := errors.Join(s.prepareSubdirectories(), s.directoryLock.Sync()); err != nil {
+		return err
+	}
+	if err := s.openTranscripts(logger); err != nil {
+		return err
+	}
+	return s.openRounds(logger)
 }
 
 func (s *Store) openDatabase(ctx context.Context, logger *slog.Logger, id chain.ValidatorID, chainID string) error {

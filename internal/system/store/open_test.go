@@ -98,8 +98,8 @@ func TestOpenRecoversFromCrashDuringCreation(t *testing.T) {
 		directory := t.TempDir()
 		require.NoError(t, os.WriteFile(filepath.Join(directory, FileName+temporarySuffix), readFixture(t)[:size], 0o600))
 		require.NoError(t, openStore(t, directory).Write(Record{testBucket, []byte("key"), []byte("value")}))
-		if entries, err := os.ReadDir(directory); err != nil || len(entries) != 2 {
-			t.Errorf("directory has %v, %v; expected only %s and %s", entries, err, FileName, RoundDirectoryName)
+		if entries, err := os.ReadDir(directory); err != nil || len(entries) != 3 {
+			t.Errorf("directory has %v, %v; expected only %s, %s and %s", entries, err, FileName, RoundDirectoryName, TranscriptDirectoryName)
 		}
 	}
 }

@@ -3,13 +3,9 @@ package store
 import (
 	"encoding/binary"
 	"errors"
-	"fmt"
-	"io/fs"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"sync"
-	"syscall"
 
 	"github.com/tuvara-chain/tuvara/beacon"
 	"github.com/tuvara-chain/tuvara/internal/system/roundfile"
@@ -83,7 +79,7 @@ func (s *Store) openRounds(logger *slog.Logger) error {
 		return nil
 	})
 	id, err := s.Get(metadataBucket, []byte(databaseIDKey))
-	if err := errors.Join(scanError, err, s.prepareRoundDirectory(), s.directoryLock.Sync()); err != nil {
+	if err := errors.Join(scanError, err); err != nil {
 		return err
 	}
 	files, err := s.openRoundFiles(string(id), highestRounds, logger)
@@ -101,21 +97,3 @@ func (s *Store) openRoundFiles(databaseID string, highestRounds map[uint64]uint6
 }
 
 func (s *Store) getRoundPath() string { return filepath.Join(s.GetDirectory(), RoundDirectoryName) }
-
-// prepareRoundDirectory creates the directory if needed, checks its owner and makes it private. It does not sync.
-func (s *Store) prepareRoundDirectory() error {
-	const mode = 0o700
-	if err := os.Mkdir(s.getRoundPath(), mode); err != nil && !errors.Is(err, fs.ErrExist) {
-		return err
-	}
-	directory, err := os.OpenFile(s.getRoundPath(), os.O_RDONLY|syscall.O_DIRECTORY, 0)
-	if err != nil {
-		return fmt.Errorf("%s must be a directory for the beacon rounds: %w", RoundDirectoryName, err)
-	}
-	defer directory.Close()
-	if err := checkOwner(directory); err != nil {
-		return err
-	}
-	_ = directory.Chmod(mode) // Fails for another user's mount point. Rounds are public.
-	return nil
-}

@@ -1,5 +1,5 @@
 // Package store is a node's durable key-value storage: one bbolt file in a
-// locked data directory that belongs to one validator and one chain. It also opens that directory's [Rounds].
+// locked data directory that belongs to one validator and one chain. It also opens that directory's [Rounds] and transcript files.
 //
 // Invariants:
 //   - A write is atomic and synced before it returns, and no read returns it earlier.
@@ -21,6 +21,8 @@ import (
 	"time"
 
 	"go.etcd.io/bbolt"
+
+	"github.com/tuvara-chain/tuvara/internal/system/transcriptfile"
 )
 
 const (
@@ -28,6 +30,8 @@ const (
 	FileName = "tuvara.db"
 	// RoundDirectoryName is the directory there with the beacon rounds.
 	RoundDirectoryName = "rounds"
+	// TranscriptDirectoryName is the directory there with the ceremonies' transcripts.
+	TranscriptDirectoryName = "transcripts"
 	// TokenFileName is the only other file that a node keeps there.
 	TokenFileName = "api-token"
 	// TakeoverFileName is the file there with which the operator states that every other process of this validator is off
@@ -40,7 +44,7 @@ const (
 	// MaxKeySize bounds a key and a bucket name, in bytes.
 	MaxKeySize = 1024
 	// MaxValueSize bounds a value, in bytes.
-	MaxValueSize = 32 << 20
+	MaxValueSize = transcriptfile.MaxValueSize
 )
 
 var (
@@ -61,7 +65,7 @@ type Record struct {
 	Key, Value []byte
 }
 
-// Stats describes the commits since Open and the size of the database. A write of rounds counts as a commit.
+// Stats describes the commits since Open and the size of the database. A write of rounds or to a transcript counts as a commit.
 type Stats struct {
 	CommitCount uint64
 	// CommitTime is the total duration of all commits.
@@ -81,6 +85,7 @@ type Store struct {
 	directoryLock *os.File
 	fileIdentity  os.FileInfo
 	rounds        *Rounds
+	transcripts   *transcripts
 
 	// commitSlot is held by the one caller that commits or closes. It guards previous and hasPanicked.
 	commitSlot chan struct{}
@@ -108,10 +113,10 @@ func (s *Store) Stats() Stats {
 	defer s.mutex.Unlock()
 	stats := s.stats
 	stats.SizeBytes = s.synced.metas.getUsedSize()
-	rounds := s.rounds.GetStats()
-	stats.CommitCount += rounds.WriteCount
-	stats.CommitTime += rounds.WriteTime
-	stats.RunningCommitTime = rounds.RunningWriteTime
+	rounds, transcripts := s.rounds.GetStats(), s.transcripts.getStats()
+	stats.CommitCount += rounds.WriteCount + transcripts.CommitCount
+	stats.CommitTime += rounds.WriteTime + transcripts.CommitTime
+	stats.RunningCommitTime = max(rounds.RunningWriteTime, transcripts.RunningCommitTime)
 	if s.unsynced != nil {
 		stats.RunningCommitTime = max(stats.RunningCommitTime, time.Since(s.unsynced.startedAt))
 	}
@@ -159,6 +164,9 @@ func (s *Store) checkPath() error {
 // Close waits for the writes in progress and releases the data directory.
 // Later calls return nil.
 func (s *Store) Close() error {
+	if s.transcripts != nil {
+		s.transcripts.close()
+	}
 	if s.rounds != nil {
 		s.rounds.close()
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -11,13 +12,18 @@ import (
 
 	"go.etcd.io/bbolt"
 
+	"github.com/tuvara-chain/tuvara/internal/system/diskio"
 	"github.com/tuvara-chain/tuvara/internal/system/roundfile"
+	"github.com/tuvara-chain/tuvara/internal/system/transcriptfile"
 )
 
 const (
 	// olderRoundBucket is where formats 1 and 2 keep the beacon rounds, by big-endian epoch and round.
 	olderRoundBucket  = Bucket("beacon_rounds")
 	olderRoundKeySize = 16
+	// olderCeremonyBucket is where they keep the transcripts, under the keys that have olderTranscriptTag after the epoch.
+	olderCeremonyBucket = Bucket("ceremonies")
+	olderTranscriptTag  = 't'
 	// The upgrade holds at most this many records, or a little more than this many bytes, in memory.
 	upgradeBatchCount = 1 << 15
 	upgradeBatchSize  = 8 << 20
@@ -45,7 +51,7 @@ func hasEarlierFormat(file *os.File, metas metaPair) bool {
 
 func isEarlierFormat(version string) bool { return version == "1" || version == "2" }
 
-// upgradeDatabase copies the rounds of s.file to round files, and its other records to a database that then replaces it.
+// upgradeDatabase copies the rounds and transcripts of s.file to their own files, and its other records to a database that then replaces it.
 //
 // The earlier file stays unchanged until that rename, and an interrupted upgrade starts again. Deleting the
 // rounds in place would leave their pages in the file, where each start reads them and each commit lists them as free.
@@ -72,6 +78,9 @@ func (s *Store) upgradeDatabase(ctx context.Context, logger *slog.Logger, metada
 			case metadataBucket:
 			case olderRoundBucket:
 				err = older.visitBatches(ctx, bucket, func(records []Record) error { return exportRounds(files, records) })
+			case olderCeremonyBucket:
+				exporter := transcriptExporter{paths: s.getTranscriptPaths(), database: database, files: map[uint64]*transcriptfile.File{}}
+				err = older.visitBatches(ctx, bucket, exporter.exportRecords)
 			default:
 				err = older.visitBatches(ctx, bucket, func(records []Record) error { return addRecords(database, records) })
 			}
@@ -129,4 +138,37 @@ func exportRounds(files *roundfile.Directory, records []Record) error {
 		}
 	}
 	return nil
+}
+
+// transcriptExporter moves the transcripts to their files, and copies the ceremonies' other records.
+type transcriptExporter struct {
+	paths    diskio.EpochFiles
+	database *bbolt.DB
+	files    map[uint64]*transcriptfile.File
+}
+
+func (e transcriptExporter) exportRecords(records []Record) error {
+	for index, record := range records {
+		if len(record.Key) > epochKeySize && record.Key[epochKeySize] == olderTranscriptTag {
+			records[index].Bucket = TranscriptBucket
+		}
+	}
+	write, err := splitWrite(records)
+	if err != nil {
+		return err
+	}
+	for epoch, appended := range write.appended {
+		if e.files[epoch] == nil {
+			id, reportLoss := generateFileID(), func() error { return errors.New("the disk has lost records that were just written") }
+			e.files[epoch], err = transcriptfile.Create(transcriptfile.Config{Path: e.paths.GetPath(epoch), ID: id, OnLoss: reportLoss})
+			if err != nil {
+				return err
+			}
+			write.others = append(write.others, encodeFileRecord(epoch, id[:]))
+		}
+		if err := e.files[epoch].Append(appended); err != nil {
+			return err
+		}
+	}
+	return addRecords(e.database, write.others)
 }

@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"go.etcd.io/bbolt"
@@ -26,16 +27,30 @@ type batch struct {
 // synced. Calls that arrive during a commit share the next one. A write that
 // changes nothing needs no sync. An invalid record fails only its own call; after
 // a failed commit every call fails.
+//
+// Records of [TranscriptBucket] are an exception: they are synced first, and are atomic only among those of their epoch.
+// The database is not written without other records.
 func (s *Store) Write(records ...Record) error {
+	if slices.ContainsFunc(records, func(record Record) bool { return record.Bucket == TranscriptBucket }) {
+		return s.transcripts.writeRecords(records)
+	}
+	return s.submitRecords(records...)
+}
+
+func (s *Store) submitRecords(records ...Record) error {
 	return s.submitChanges(convertRecords(records))
 }
 
 func convertRecords(records []Record) []change {
 	changes := make([]change, len(records))
 	for index, record := range records {
-		changes[index] = change{keyRange{bucket: record.Bucket, key: record.Key}, record.Value}
+		changes[index] = convertRecord(record)
 	}
 	return changes
+}
+
+func convertRecord(record Record) change {
+	return change{keyRange{bucket: record.Bucket, key: record.Key}, record.Value}
 }
 
 // DeletePrefix deletes all keys of bucket that start with prefix, like one Write.

@@ -2,6 +2,7 @@ package ceremonysim
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/tuvara-chain/tuvara/internal/service/commitqueue"
@@ -58,7 +59,10 @@ func (p *process) startWrite(records []store.Record, finish func(error)) {
 	}
 	p.isCommitting = true
 	p.addCommitCost(records)
-	p.disk.Write(records...)
+	// The store syncs the transcripts first, and the database afterwards.
+	isInTranscript := func(record store.Record) bool { return record.Bucket == store.TranscriptBucket }
+	p.disk.Write(slices.DeleteFunc(slices.Clone(records), func(record store.Record) bool { return !isInTranscript(record) })...)
+	p.disk.Write(slices.DeleteFunc(slices.Clone(records), isInTranscript)...)
 	p.commitCount++
 	latency := cmp.Or(p.commitLatency, p.timing.commitLatency)
 	p.scheduleAction(p.DrawDuration(latency*3/4, latency*5/4), func() { p.finishWrite(finish) })

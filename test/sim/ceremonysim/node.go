@@ -86,13 +86,27 @@ func (n *node) getEpochReport(reported *epoch) *ceremonyrunner.Result {
 func (n *node) getMachine() *ceremony.Ceremony { return n.process.findParticipant(n.epoch).machine }
 
 // Scan implements [ceremonyrunner.Store] on the durable records.
-func (n *node) Scan(_ store.Bucket, prefix []byte, visit func(key, value []byte) error) error {
+func (n *node) Scan(bucket store.Bucket, prefix []byte, visit func(key, value []byte) error) error {
 	for _, record := range n.readRecords(prefix) {
+		if record.Bucket != bucket {
+			continue
+		}
 		if err := visit(record.Key, record.Value); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// ReadTranscript implements [ceremonyrunner.Store] on the durable records.
+func (n *node) ReadTranscript(epoch uint64, isSelected func(key string) bool) (transcript store.Transcript, err error) {
+	err = n.Scan(store.TranscriptBucket, ceremonyrunner.BuildKey(epoch, ""), func(key, value []byte) error {
+		if suffix := string(key[ceremonyrunner.EpochKeySize:]); isSelected(suffix) {
+			transcript.Records = append(transcript.Records, store.TranscriptRecord{Key: suffix, Value: value})
+		}
+		return nil
+	})
+	return transcript, err
 }
 
 // readRecords returns the newest durable record of each key with the prefix, in key order.
