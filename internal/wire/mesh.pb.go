@@ -466,13 +466,17 @@ type InventoryRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The sender holds a success certificate but no share, so it may have published a late complaint.
 	NeedsShare bool `protobuf:"varint,2,opt,name=needs_share,json=needsShare,proto3" json:"needs_share,omitempty"`
-	// For each group of messages, the first 16 bytes of the SHA-256 of its sorted hashes.
+	// For each group of messages, the first 16 bytes of the SHA-256 of its sorted hashes. It may be empty.
 	GroupDigests []byte `protobuf:"bytes,3,opt,name=group_digests,json=groupDigests,proto3" json:"group_digests,omitempty"`
 	// The next_cursor of the previous page, or empty.
-	Cursor        []byte `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	Id            uint64 `protobuf:"varint,5,opt,name=id,proto3" json:"id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Cursor []byte `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Id     uint64 `protobuf:"varint,5,opt,name=id,proto3" json:"id,omitempty"`
+	// Asks for a summary instead of a page. 32be1b4 ignores this field and the next.
+	WantsSummary bool `protobuf:"varint,6,opt,name=wants_summary,json=wantsSummary,proto3" json:"wants_summary,omitempty"`
+	// Bit i excludes group i from the page.
+	ExcludedGroups uint32 `protobuf:"varint,7,opt,name=excluded_groups,json=excludedGroups,proto3" json:"excluded_groups,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *InventoryRequest) Reset() {
@@ -533,15 +537,32 @@ func (x *InventoryRequest) GetId() uint64 {
 	return 0
 }
 
-// Inventory lists the sender's messages, except those under a digest that equals the one in the request.
+func (x *InventoryRequest) GetWantsSummary() bool {
+	if x != nil {
+		return x.WantsSummary
+	}
+	return false
+}
+
+func (x *InventoryRequest) GetExcludedGroups() uint32 {
+	if x != nil {
+		return x.ExcludedGroups
+	}
+	return 0
+}
+
+// Inventory describes the sender's messages. A page lists their hashes, except in the groups whose digest equals the one in
+// the request. A summary lists their authors.
 type Inventory struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Concatenated 32-byte message hashes.
+	// Concatenated 32-byte message hashes. A summary has those of the receiver's own messages, and the keys of stored values.
 	Hashes []byte `protobuf:"bytes,1,opt,name=hashes,proto3" json:"hashes,omitempty"`
 	// The group index (1 byte) and hash of the last message of this page, or empty on the last page.
 	NextCursor []byte `protobuf:"bytes,2,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
 	// The id of the request.
-	Id            uint64 `protobuf:"varint,3,opt,name=id,proto3" json:"id,omitempty"`
+	Id            uint64       `protobuf:"varint,3,opt,name=id,proto3" json:"id,omitempty"`
+	IsSummary     bool         `protobuf:"varint,4,opt,name=is_summary,json=isSummary,proto3" json:"is_summary,omitempty"`
+	AuthorSets    []*AuthorSet `protobuf:"bytes,5,rep,name=author_sets,json=authorSets,proto3" json:"author_sets,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -597,19 +618,105 @@ func (x *Inventory) GetId() uint64 {
 	return 0
 }
 
-// FetchRequest asks for messages by hash.
+func (x *Inventory) GetIsSummary() bool {
+	if x != nil {
+		return x.IsSummary
+	}
+	return false
+}
+
+func (x *Inventory) GetAuthorSets() []*AuthorSet {
+	if x != nil {
+		return x.AuthorSets
+	}
+	return nil
+}
+
+// AuthorSet stands for all messages of some authors in one group and round.
+type AuthorSet struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Group uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Round uint32                 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
+	// Bit i%8 of byte i/8 selects position i+1. Missing bytes are zero.
+	Authors []byte `protobuf:"bytes,3,opt,name=authors,proto3" json:"authors,omitempty"`
+	// In a summary, the first 16 bytes of the SHA-256 of the messages' hashes, sorted by author and then by hash.
+	Digest        []byte `protobuf:"bytes,4,opt,name=digest,proto3" json:"digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AuthorSet) Reset() {
+	*x = AuthorSet{}
+	mi := &file_mesh_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AuthorSet) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AuthorSet) ProtoMessage() {}
+
+func (x *AuthorSet) ProtoReflect() protoreflect.Message {
+	mi := &file_mesh_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AuthorSet.ProtoReflect.Descriptor instead.
+func (*AuthorSet) Descriptor() ([]byte, []int) {
+	return file_mesh_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *AuthorSet) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *AuthorSet) GetRound() uint32 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *AuthorSet) GetAuthors() []byte {
+	if x != nil {
+		return x.Authors
+	}
+	return nil
+}
+
+func (x *AuthorSet) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+// FetchRequest asks for messages by hash, and from the sender of a summary also by author.
 type FetchRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Concatenated 32-byte message hashes.
-	Hashes        []byte `protobuf:"bytes,1,opt,name=hashes,proto3" json:"hashes,omitempty"`
-	Id            uint64 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
+	Hashes        []byte       `protobuf:"bytes,1,opt,name=hashes,proto3" json:"hashes,omitempty"`
+	Id            uint64       `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
+	AuthorSets    []*AuthorSet `protobuf:"bytes,3,rep,name=author_sets,json=authorSets,proto3" json:"author_sets,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FetchRequest) Reset() {
 	*x = FetchRequest{}
-	mi := &file_mesh_proto_msgTypes[6]
+	mi := &file_mesh_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -621,7 +728,7 @@ func (x *FetchRequest) String() string {
 func (*FetchRequest) ProtoMessage() {}
 
 func (x *FetchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mesh_proto_msgTypes[6]
+	mi := &file_mesh_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -634,7 +741,7 @@ func (x *FetchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchRequest.ProtoReflect.Descriptor instead.
 func (*FetchRequest) Descriptor() ([]byte, []int) {
-	return file_mesh_proto_rawDescGZIP(), []int{6}
+	return file_mesh_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *FetchRequest) GetHashes() []byte {
@@ -651,6 +758,13 @@ func (x *FetchRequest) GetId() uint64 {
 	return 0
 }
 
+func (x *FetchRequest) GetAuthorSets() []*AuthorSet {
+	if x != nil {
+		return x.AuthorSets
+	}
+	return nil
+}
+
 // LivenessCheck finds members that are connected but do not run the ceremony.
 type LivenessCheck struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -663,7 +777,7 @@ type LivenessCheck struct {
 
 func (x *LivenessCheck) Reset() {
 	*x = LivenessCheck{}
-	mi := &file_mesh_proto_msgTypes[7]
+	mi := &file_mesh_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -675,7 +789,7 @@ func (x *LivenessCheck) String() string {
 func (*LivenessCheck) ProtoMessage() {}
 
 func (x *LivenessCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_mesh_proto_msgTypes[7]
+	mi := &file_mesh_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -688,7 +802,7 @@ func (x *LivenessCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LivenessCheck.ProtoReflect.Descriptor instead.
 func (*LivenessCheck) Descriptor() ([]byte, []int) {
-	return file_mesh_proto_rawDescGZIP(), []int{7}
+	return file_mesh_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LivenessCheck) GetIsReply() bool {
@@ -716,7 +830,7 @@ type RelayRequest struct {
 
 func (x *RelayRequest) Reset() {
 	*x = RelayRequest{}
-	mi := &file_mesh_proto_msgTypes[8]
+	mi := &file_mesh_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -728,7 +842,7 @@ func (x *RelayRequest) String() string {
 func (*RelayRequest) ProtoMessage() {}
 
 func (x *RelayRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mesh_proto_msgTypes[8]
+	mi := &file_mesh_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -741,7 +855,7 @@ func (x *RelayRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayRequest.ProtoReflect.Descriptor instead.
 func (*RelayRequest) Descriptor() ([]byte, []int) {
-	return file_mesh_proto_rawDescGZIP(), []int{8}
+	return file_mesh_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RelayRequest) GetAuthors() []byte {
@@ -786,21 +900,34 @@ const file_mesh_proto_rawDesc = "" +
 	"\fMessageBatch\x12\x1a\n" +
 	"\bmessages\x18\x01 \x01(\fR\bmessages\x12\x19\n" +
 	"\bfetch_id\x18\x02 \x01(\x04R\afetchId\x12)\n" +
-	"\x10unanswered_count\x18\x03 \x01(\rR\x0funansweredCount\"\x86\x01\n" +
+	"\x10unanswered_count\x18\x03 \x01(\rR\x0funansweredCount\"\xd4\x01\n" +
 	"\x10InventoryRequest\x12\x1f\n" +
 	"\vneeds_share\x18\x02 \x01(\bR\n" +
 	"needsShare\x12#\n" +
 	"\rgroup_digests\x18\x03 \x01(\fR\fgroupDigests\x12\x16\n" +
 	"\x06cursor\x18\x04 \x01(\fR\x06cursor\x12\x0e\n" +
-	"\x02id\x18\x05 \x01(\x04R\x02idJ\x04\b\x01\x10\x02\"T\n" +
+	"\x02id\x18\x05 \x01(\x04R\x02id\x12#\n" +
+	"\rwants_summary\x18\x06 \x01(\bR\fwantsSummary\x12'\n" +
+	"\x0fexcluded_groups\x18\a \x01(\rR\x0eexcludedGroupsJ\x04\b\x01\x10\x02\"\xaa\x01\n" +
 	"\tInventory\x12\x16\n" +
 	"\x06hashes\x18\x01 \x01(\fR\x06hashes\x12\x1f\n" +
 	"\vnext_cursor\x18\x02 \x01(\fR\n" +
 	"nextCursor\x12\x0e\n" +
-	"\x02id\x18\x03 \x01(\x04R\x02id\"6\n" +
+	"\x02id\x18\x03 \x01(\x04R\x02id\x12\x1d\n" +
+	"\n" +
+	"is_summary\x18\x04 \x01(\bR\tisSummary\x125\n" +
+	"\vauthor_sets\x18\x05 \x03(\v2\x14.tuvara.v1.AuthorSetR\n" +
+	"authorSets\"i\n" +
+	"\tAuthorSet\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
+	"\x05round\x18\x02 \x01(\rR\x05round\x12\x18\n" +
+	"\aauthors\x18\x03 \x01(\fR\aauthors\x12\x16\n" +
+	"\x06digest\x18\x04 \x01(\fR\x06digest\"m\n" +
 	"\fFetchRequest\x12\x16\n" +
 	"\x06hashes\x18\x01 \x01(\fR\x06hashes\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\x04R\x02id\"Y\n" +
+	"\x02id\x18\x02 \x01(\x04R\x02id\x125\n" +
+	"\vauthor_sets\x18\x03 \x03(\v2\x14.tuvara.v1.AuthorSetR\n" +
+	"authorSets\"Y\n" +
 	"\rLivenessCheck\x12\x19\n" +
 	"\bis_reply\x18\x01 \x01(\bR\aisReply\x12-\n" +
 	"\x12lacks_announcement\x18\x02 \x01(\bR\x11lacksAnnouncement\"(\n" +
@@ -819,7 +946,7 @@ func file_mesh_proto_rawDescGZIP() []byte {
 	return file_mesh_proto_rawDescData
 }
 
-var file_mesh_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_mesh_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_mesh_proto_goTypes = []any{
 	(*MeshFrame)(nil),        // 0: tuvara.v1.MeshFrame
 	(*CeremonyFrame)(nil),    // 1: tuvara.v1.CeremonyFrame
@@ -827,31 +954,34 @@ var file_mesh_proto_goTypes = []any{
 	(*MessageBatch)(nil),     // 3: tuvara.v1.MessageBatch
 	(*InventoryRequest)(nil), // 4: tuvara.v1.InventoryRequest
 	(*Inventory)(nil),        // 5: tuvara.v1.Inventory
-	(*FetchRequest)(nil),     // 6: tuvara.v1.FetchRequest
-	(*LivenessCheck)(nil),    // 7: tuvara.v1.LivenessCheck
-	(*RelayRequest)(nil),     // 8: tuvara.v1.RelayRequest
-	(*BeaconFrame)(nil),      // 9: tuvara.v1.BeaconFrame
-	(*MemberReport)(nil),     // 10: tuvara.v1.MemberReport
-	(*GossipRecord)(nil),     // 11: tuvara.v1.GossipRecord
-	(*DealingStatus)(nil),    // 12: tuvara.v1.DealingStatus
+	(*AuthorSet)(nil),        // 6: tuvara.v1.AuthorSet
+	(*FetchRequest)(nil),     // 7: tuvara.v1.FetchRequest
+	(*LivenessCheck)(nil),    // 8: tuvara.v1.LivenessCheck
+	(*RelayRequest)(nil),     // 9: tuvara.v1.RelayRequest
+	(*BeaconFrame)(nil),      // 10: tuvara.v1.BeaconFrame
+	(*MemberReport)(nil),     // 11: tuvara.v1.MemberReport
+	(*GossipRecord)(nil),     // 12: tuvara.v1.GossipRecord
+	(*DealingStatus)(nil),    // 13: tuvara.v1.DealingStatus
 }
 var file_mesh_proto_depIdxs = []int32{
 	1,  // 0: tuvara.v1.MeshFrame.ceremony:type_name -> tuvara.v1.CeremonyFrame
-	9,  // 1: tuvara.v1.MeshFrame.beacon:type_name -> tuvara.v1.BeaconFrame
-	10, // 2: tuvara.v1.MeshFrame.member:type_name -> tuvara.v1.MemberReport
-	11, // 3: tuvara.v1.MeshFrame.earliest_record:type_name -> tuvara.v1.GossipRecord
+	10, // 1: tuvara.v1.MeshFrame.beacon:type_name -> tuvara.v1.BeaconFrame
+	11, // 2: tuvara.v1.MeshFrame.member:type_name -> tuvara.v1.MemberReport
+	12, // 3: tuvara.v1.MeshFrame.earliest_record:type_name -> tuvara.v1.GossipRecord
 	3,  // 4: tuvara.v1.CeremonyFrame.batch:type_name -> tuvara.v1.MessageBatch
 	4,  // 5: tuvara.v1.CeremonyFrame.inventory_request:type_name -> tuvara.v1.InventoryRequest
 	5,  // 6: tuvara.v1.CeremonyFrame.inventory:type_name -> tuvara.v1.Inventory
-	6,  // 7: tuvara.v1.CeremonyFrame.fetch_request:type_name -> tuvara.v1.FetchRequest
-	7,  // 8: tuvara.v1.CeremonyFrame.liveness_check:type_name -> tuvara.v1.LivenessCheck
-	8,  // 9: tuvara.v1.CeremonyFrame.relay_request:type_name -> tuvara.v1.RelayRequest
-	12, // 10: tuvara.v1.CeremonyFrame.dealing_status:type_name -> tuvara.v1.DealingStatus
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	7,  // 7: tuvara.v1.CeremonyFrame.fetch_request:type_name -> tuvara.v1.FetchRequest
+	8,  // 8: tuvara.v1.CeremonyFrame.liveness_check:type_name -> tuvara.v1.LivenessCheck
+	9,  // 9: tuvara.v1.CeremonyFrame.relay_request:type_name -> tuvara.v1.RelayRequest
+	13, // 10: tuvara.v1.CeremonyFrame.dealing_status:type_name -> tuvara.v1.DealingStatus
+	6,  // 11: tuvara.v1.Inventory.author_sets:type_name -> tuvara.v1.AuthorSet
+	6,  // 12: tuvara.v1.FetchRequest.author_sets:type_name -> tuvara.v1.AuthorSet
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_mesh_proto_init() }
@@ -883,7 +1013,7 @@ func file_mesh_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_mesh_proto_rawDesc), len(file_mesh_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

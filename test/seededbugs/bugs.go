@@ -57,7 +57,8 @@ var bugs = []bug{
 	{"ceremony/minority_certifies_failure", ceremonyDirectory + "outcome.go", "GetMajority()", "GetMajority()-1", "ceremony.TestFailureCertificateIsAssembledFromMajority"},
 	{"ceremony/catches_up_before_pending_sync", ceremonyDirectory + "signing.go", "return !synced.Contains(member)", "return false", "ceremony.TestCatchUpWithFewLinksNeedsRedialTimeAndEveryConnectedMember"},
 	{"ceremony/aborts_on_empty_disk", ceremonyDirectory + "abort.go", "case !mayAbort && isEarly:", "case mayAbort || isEarly: mayAbort = true; case false:", "ceremony.TestMemberWithEmptyDiskNeverAborts"},
-	{"sync/stops_after_first_page", "internal/protocol/transcriptsync/pass.go", "len(p.pass.cursor) == 0", "true", "transcriptsync.TestOnePassFetchesMessagesThatDependOnLastPage"},
+	{"sync/stops_after_first_page", "internal/protocol/transcriptsync/pass.go", "len(nextCursor) == 0", "true", "transcriptsync.TestOnePassFetchesMessagesThatDependOnLastPage"},
+	{"sync/trusts_bitmap_without_digest", "internal/protocol/transcriptsync/summary.go", "return differsInContent, nil", "return holdsAll, nil", "transcriptsync.TestConflictListsOnlyItsGroup"},
 
 	{"order/late_share_before_ceremony", runnerDirectory + "order.go", "return 0", "return 3", "ceremonysim.TestRunningCeremonyPrecedesLateShares"},
 	{"order/never_pauses_a_burn", runnerDirectory + "jobqueue.go", "length-laxity < minSlice", "true", "ceremonyrunner.TestAllWorkersFinishTogether"},

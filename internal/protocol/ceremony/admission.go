@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/protocol/transcriptsync"
 	"github.com/tuvara-chain/tuvara/internal/wire"
 )
 
@@ -250,8 +251,7 @@ func (a *admission) isNecessary(message *Message) bool {
 			// This may be the only copy of the value that its voter serves.
 			return true
 		}
-		return a.isSupported(topic{KindPrevote, message.Stage, message.Round, message.Subject}) ||
-			a.isSupported(topic{KindPrecommit, message.Stage, message.Round, message.Subject})
+		return a.hasSupportedValue(message)
 	case KindPrevote, KindPrecommit, KindConfirmation:
 		return a.isSupported(message.getTopic())
 	default:
@@ -268,6 +268,11 @@ func (a *admission) isAmongFirstItems(item *Message) bool {
 
 func (a *admission) isSupported(statement topic) bool {
 	return a.transcript.voteWeights[statement] > a.committee.GetFaultLimit()
+}
+
+func (a *admission) hasSupportedValue(proposal *Message) bool {
+	return a.isSupported(topic{KindPrevote, proposal.Stage, proposal.Round, proposal.Subject}) ||
+		a.isSupported(topic{KindPrecommit, proposal.Stage, proposal.Round, proposal.Subject})
 }
 
 func (a *admission) markRefused(sender int, message *Message, missingDealing chain.Hash) {
@@ -289,16 +294,36 @@ func (a *admission) isMissing(hash chain.Hash) bool {
 	return !isRefused || a.transcript.find(KindDealing, dealing) != nil || a.dealings.isCandidateEntry(hash, 0)
 }
 
-// listAdvertised returns the hashes for the inventory. Of a blocked member it lists one violation and what is necessary,
-// so that honest members do not keep fetching each other's variants of its messages.
-func (a *admission) listAdvertised(group messageGroup) []chain.Hash {
+// lacksAuthor reports whether a sync should fetch an author's messages of a group and round, whose kind has one slot per author.
+func (a *admission) lacksAuthor(group messageGroup, round uint32, author int) bool {
+	if group.kind == KindRoundChange {
+		return round > a.selectStage(group.stage).agreement.GetRequestedRound(author)
+	}
+	return !a.transcript.hasStatement(group.kind, group.stage, round, author)
+}
+
+// listAdvertised returns the entries of the inventory.
+func (a *admission) listAdvertised(group messageGroup) []transcriptsync.Entry {
 	messages := a.transcript.byGroup[group]
-	hashes := make([]chain.Hash, 0, len(messages))
+	entries := make([]transcriptsync.Entry, 0, len(messages))
 	for _, message := range messages {
-		if !a.transcript.isBlocked(message.Author) || a.isNecessary(message) ||
-			slices.Contains(a.transcript.violations[message.Author][0].messages, message) {
-			hashes = append(hashes, a.transcript.getKey(message))
+		switch {
+		case !a.isAdvertised(message):
+		case a.isStoredValue(message):
+			entries = append(entries, transcriptsync.Entry{Hash: a.transcript.getKey(message)})
+		default:
+			entries = append(entries, transcriptsync.Entry{Hash: message.Hash, Round: message.Round, Author: message.Author})
 		}
 	}
-	return hashes
+	return entries
+}
+
+// isAdvertised selects of a blocked member's messages one violation and what is necessary, so that honest members do not keep
+// fetching each other's variants. Each member can store a value of its own, so it selects only those that may be decided.
+func (a *admission) isAdvertised(message *Message) bool {
+	if a.isStoredValue(message) {
+		return a.hasSupportedValue(message)
+	}
+	return a.transcript.blockedCount == 0 || !a.transcript.isBlocked(message.Author) || a.isNecessary(message) ||
+		slices.Contains(a.transcript.violations[message.Author][0].messages, message)
 }

@@ -325,12 +325,7 @@ func (c *Ceremony) insert(message *Message) {
 	if message.verdict == verdictValid {
 		c.reports.collectHeldItems()
 	}
-	for index, group := range syncGroups {
-		// Any message can change which messages of a blocked member are necessary.
-		if group == message.getGroup() || c.transcript.blockedCount > 0 {
-			c.sync.InvalidateGroup(index)
-		}
-	}
+	c.invalidateSyncGroups(message)
 }
 
 // adoptCertificate keeps the first certificate of each outcome. Its signatures join the transcript, which relays them

@@ -5,13 +5,9 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/tuvara-chain/tuvara/internal/protocol/transcriptsync"
 	"github.com/tuvara-chain/tuvara/internal/timing"
 	"github.com/tuvara-chain/tuvara/internal/wire"
 )
-
-// maxFetchReplySize bounds what a slow reader can pin in its send queue.
-const maxFetchReplySize = maxBatchBodySize
 
 // HandleConnection reports that the connection to a member opened or was replaced, or that it closed.
 func (c *Ceremony) HandleConnection(now timing.Instant, member int, isConnected bool) Output {
@@ -67,18 +63,14 @@ func (c *Ceremony) dispatchFrame(sender int, frame *wire.CeremonyFrame) (time.Du
 		cost, err := c.receiveBatch(sender, payload.Batch)
 		c.relays.forwardMessages(sender)
 		if err == nil {
-			c.sync.HandleBatch(sender, payload.Batch)
+			cost += time.Duration(c.sync.HandleBatch(sender, payload.Batch)) * hashCost
 		}
 		return cost, err
 	case *wire.CeremonyFrame_InventoryRequest:
-		hashCount, isDifferent, err := c.sync.AnswerInventoryRequest(sender, payload.InventoryRequest)
-		if isDifferent && payload.InventoryRequest.GetNeedsShare() && c.outcome.summary.Share != nil {
-			// The sender may have a late complaint.
-			c.sync.QueuePass(sender)
-		}
-		return time.Duration(hashCount) * hashCost, err
+		return c.answerInventoryRequest(sender, payload.InventoryRequest)
 	case *wire.CeremonyFrame_Inventory:
-		return time.Duration(len(payload.Inventory.GetHashes())/hashSize) * hashCost, c.sync.HandleInventory(sender, payload.Inventory)
+		workCount, err := c.sync.HandleInventory(sender, payload.Inventory)
+		return time.Duration(workCount) * hashCost, err
 	case *wire.CeremonyFrame_FetchRequest:
 		return c.answerFetch(sender, payload.FetchRequest)
 	case *wire.CeremonyFrame_RelayRequest:
@@ -112,28 +104,4 @@ func isRequest(frame *wire.CeremonyFrame) bool {
 
 func (c *Ceremony) isPeer(member int) bool {
 	return c.isParticipant() && c.parameters.isMember(member) && member != c.parameters.self
-}
-
-// answerFetch truncates a large reply, and reports how many hashes it left unanswered.
-func (c *Ceremony) answerFetch(member int, request *wire.FetchRequest) (time.Duration, error) {
-	if err := transcriptsync.ValidateHashes("fetch request", request.GetHashes(), MaxBatchLength); err != nil {
-		return 0, err
-	}
-	var messages []*Message
-	hashes := transcriptsync.SplitHashes(request.GetHashes())
-	for size := 0; len(hashes) > 0; hashes = hashes[1:] {
-		message := c.transcript.findByKey(hashes[0])
-		if message == nil {
-			continue
-		}
-		size += len(message.Body)
-		if size > maxFetchReplySize {
-			break
-		}
-		messages = append(messages, message)
-	}
-	batch := c.outbox.sendBatch([]int{member}, messages)
-	batch.FetchId = request.GetId()
-	batch.UnansweredCount = uint32(len(hashes))
-	return time.Duration(len(messages)) * messageCost, nil
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/dkg"
 	"github.com/tuvara-chain/tuvara/internal/protocol/agreement"
+	"github.com/tuvara-chain/tuvara/internal/protocol/transcriptsync"
 	"github.com/tuvara-chain/tuvara/internal/wire"
 )
 
@@ -49,7 +50,7 @@ func (s Stage) getItemKind() Kind {
 }
 
 // MaxBatchLength is the largest number of messages in one frame.
-const MaxBatchLength = 1024
+const MaxBatchLength = transcriptsync.MaxFetchLength
 
 const (
 	hashSize  = len(chain.Hash{})

@@ -103,7 +103,7 @@ func (f *valueFetcher) sendRequests(s *stageState, syncer *transcriptsync.Syncer
 	}
 	if isBlocked {
 		// Only the proposer is sure to hold the proofs of the value, and the prevote quorum that justifies it.
-		syncer.QueuePass(proposer)
+		syncer.QueueUrgentPass(proposer)
 	}
 }
 
@@ -170,7 +170,7 @@ func (f *valueFetcher) requestValue(value chain.Hash, s *stageState, syncer *tra
 			syncer.FetchFrom(holder, keys)
 		} else {
 			// Only the values of a leaderless round have keys.
-			syncer.QueuePass(holder)
+			syncer.QueueUrgentPass(holder)
 		}
 	}
 }

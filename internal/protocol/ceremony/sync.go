@@ -1,12 +1,15 @@
 package ceremony
 
 import (
+	"slices"
 	"time"
 
-	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/transcriptsync"
 	"github.com/tuvara-chain/tuvara/internal/wire"
 )
+
+// maxFetchReplySize bounds what a slow reader can pin in its send queue.
+const maxFetchReplySize = maxBatchBodySize
 
 // messageGroup is a part of the transcript that has its own digest in a sync.
 type messageGroup struct {
@@ -41,18 +44,101 @@ var (
 
 func (c *Ceremony) newSyncer() *transcriptsync.Syncer {
 	return transcriptsync.New(transcriptsync.Config{
-		Committee:  c.parameters.committee,
-		PeerOrder:  c.peers.uniformOrder,
-		DrawPeer:   c.peers.drawByWeight,
-		GroupCount: len(syncGroups),
-		ListHashes: func(group int) []chain.Hash { return c.admission.listAdvertised(syncGroups[group]) },
-		IsMissing:  c.admission.isMissing,
-		NeedsShare: c.NeedsShare,
+		Committee:   c.parameters.committee,
+		PeerOrder:   c.peers.uniformOrder,
+		DrawPeer:    c.peers.drawByWeight,
+		GroupCount:  len(syncGroups),
+		ListEntries: func(group int) []transcriptsync.Entry { return c.admission.listAdvertised(syncGroups[group]) },
+		SelectNeed:  func(group int) transcriptsync.Need { return c.selectNeed(syncGroups[group]) },
+		IsMissing:   c.admission.isMissing,
+		LacksAuthor: func(subgroup transcriptsync.Subgroup, author int) bool {
+			return c.admission.lacksAuthor(syncGroups[subgroup.Group], subgroup.Round, author)
+		},
+		NeedsAllPeers: c.needsAllPeers,
+		NeedsShare:    c.NeedsShare,
 		Send: func(member int, frame *wire.CeremonyFrame) {
+			isPage := frame.GetInventory() != nil && !frame.GetInventory().GetIsSummary()
 			// A request reveals no signature, so it need not wait for a commit.
-			c.outbox.send(Envelope{Recipients: []int{member}, Frame: frame, IsBulk: !isRequest(frame), IsImmediate: isRequest(frame)})
+			c.outbox.send(Envelope{Recipients: []int{member}, Frame: frame, IsBulk: isPage, IsImmediate: isRequest(frame)})
 		},
 	})
+}
+
+// selectNeed leaves out what a quorum has made useless. This member holds that quorum, so it can still pass it on.
+func (c *Ceremony) selectNeed(group messageGroup) transcriptsync.Need {
+	need, isUseless := transcriptsync.NeedMessages, false
+	switch group.kind {
+	case KindRoundChange, KindPrevote, KindPrecommit:
+		_, isUseless = c.admission.selectStage(group.stage).agreement.GetDecision()
+		if group.kind == KindRoundChange {
+			need = transcriptsync.NeedAuthors
+		}
+	case KindProposal:
+		isUseless = c.admission.selectStage(group.stage).isComplete()
+	case KindReport:
+		isUseless = c.outcome.success != nil && c.reports.isComplete()
+	case KindConfirmation:
+		// Beside an abort, a further confirmation can be evidence.
+		isUseless = c.outcome.success != nil && len(c.transcript.byGroup[messageGroup{kind: KindAbort}]) == 0
+	case KindDealing, KindComplaint, KindReveal:
+		need = transcriptsync.NeedHashes
+	}
+	if isUseless {
+		return transcriptsync.NeedConflicts
+	}
+	return need
+}
+
+// needsAllPeers holds while a rule counts the synced members beyond f+1: for an abort, for a first directory's vote, and
+// for the record of the progress at the end. Before the start, a pass also shows each peer that this member has the announcement.
+func (c *Ceremony) needsAllPeers() bool {
+	return c.guard.abortCheck.step != abortNotDue || c.guard.getRole() == roleUndecided ||
+		(c.hasEndedWithoutKey() && !c.HasProgressAtEnd()) || !c.guard.isStarted()
+}
+
+// invalidateSyncGroups takes a message that has entered the transcript.
+func (c *Ceremony) invalidateSyncGroups(message *Message) {
+	isVote := message.Kind == KindPrevote || message.Kind == KindPrecommit
+	for index, group := range syncGroups {
+		// A vote can make a stored value worth advertising, and any message can change which of a blocked member's are necessary.
+		if group == message.getGroup() || (isVote && group == messageGroup{KindProposal, message.Stage}) || c.transcript.blockedCount > 0 {
+			c.sync.InvalidateGroup(index)
+		}
+	}
+}
+
+func (c *Ceremony) answerInventoryRequest(sender int, request *wire.InventoryRequest) (time.Duration, error) {
+	workCount, err := c.sync.AnswerInventoryRequest(sender, request)
+	if err == nil && request.GetNeedsShare() && c.outcome.summary.Share != nil {
+		// The sender may have a late complaint.
+		c.sync.QueueUrgentPass(sender)
+	}
+	return time.Duration(workCount) * hashCost, err
+}
+
+// answerFetch truncates a large reply, and reports how many of the request's hashes it left unanswered.
+func (c *Ceremony) answerFetch(sender int, request *wire.FetchRequest) (time.Duration, error) {
+	named, byAuthor, workCount, err := c.sync.DecodeFetch(request)
+	if err != nil {
+		return 0, err
+	}
+	var messages []*Message
+	hashes := slices.Concat(named, byAuthor)
+	for size := 0; len(hashes) > 0; hashes = hashes[1:] {
+		message := c.transcript.findByKey(hashes[0])
+		if message == nil {
+			continue
+		}
+		size += len(message.Body)
+		if size > maxFetchReplySize {
+			break
+		}
+		messages = append(messages, message)
+	}
+	batch := c.outbox.sendBatch([]int{sender}, messages)
+	batch.FetchId = request.GetId()
+	batch.UnansweredCount = uint32(max(0, len(hashes)-len(byAuthor)))
+	return time.Duration(workCount)*hashCost + time.Duration(len(messages))*messageCost, nil
 }
 
 func (c *Ceremony) selectSyncRate() transcriptsync.Rate {

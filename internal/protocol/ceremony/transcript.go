@@ -48,6 +48,7 @@ type transcript struct {
 	byKey   map[chain.Hash]*Message
 	bySlot  map[slot][]*Message
 	byTopic map[topic][]*Message
+	// byGroup is sorted by compareMessages.
 	byGroup map[messageGroup][]*Message
 	// voteWeights holds the weight of byTopic for the kinds without a body, of which an author has one message per topic.
 	voteWeights map[topic]committee.Weight
@@ -85,11 +86,14 @@ func newTranscript(parameters *parameters) *transcript {
 func (t *transcript) add(message *Message) {
 	key := message.getSlot()
 	t.byKey[t.getKey(message)] = message
-	t.byGroup[message.getGroup()] = append(t.byGroup[message.getGroup()], message)
+	group := message.getGroup()
+	index, _ := slices.BinarySearchFunc(t.byGroup[group], message, compareMessages)
+	t.byGroup[group] = slices.Insert(t.byGroup[group], index, message)
 	if message.Kind == KindRoundChange {
 		for _, replaced := range t.bySlot[key] {
 			delete(t.byKey, replaced.Hash)
-			t.byGroup[message.getGroup()] = slices.DeleteFunc(t.byGroup[message.getGroup()], func(other *Message) bool { return other == replaced })
+			index, _ := slices.BinarySearchFunc(t.byGroup[group], replaced, compareMessages)
+			t.byGroup[group] = slices.Delete(t.byGroup[group], index, index+1)
 		}
 		t.bySlot[key] = []*Message{message}
 		return
@@ -188,8 +192,10 @@ func (t *transcript) listAll() []*Message {
 
 // compareMessages is a total order in which a message follows the messages that it depends on.
 func compareMessages(a, b *Message) int {
-	return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Stage, b.Stage), cmp.Compare(a.Round, b.Round),
-		cmp.Compare(a.Author, b.Author), transcriptsync.CompareHashes(a.Hash, b.Hash))
+	if order := cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Stage, b.Stage), cmp.Compare(a.Round, b.Round), a.Author-b.Author); order != 0 {
+		return order
+	}
+	return transcriptsync.CompareHashes(a.Hash, b.Hash)
 }
 
 func compareAuthor(message *Message, author int) int {

@@ -7,13 +7,14 @@ import (
 	"slices"
 
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/committee"
 	"github.com/tuvara-chain/tuvara/internal/wire"
 )
 
 const (
-	hashSize        = len(chain.Hash{})
-	groupDigestSize = 16
-	cursorSize      = 1 + hashSize
+	hashSize   = len(chain.Hash{})
+	digestSize = 16
+	cursorSize = 1 + hashSize
 	// maxPageLength keeps a page at 256 KiB.
 	maxPageLength = 8192
 )
@@ -24,71 +25,113 @@ func ComputePageLength(memberCount int) int {
 	return min(maxPageLength, memberCount*max(4, memberCount/4))
 }
 
-// inventory caches the sorted hashes and the digest of each group. A new message costs the sorting of its group only.
+// Entry is a message that this member advertises.
+type Entry struct {
+	Hash  chain.Hash
+	Round uint32
+	// Author is 0 if different members may have signed the copies of this message.
+	Author int
+}
+
+// groupMask has bit i set for group i.
+type groupMask uint32
+
+func (m groupMask) contains(group int) bool { return m&(1<<group) != 0 }
+
+// inventory describes what this member holds. It builds each form of a group on first use after a change, so a message
+// costs nothing until a peer asks.
 type inventory struct {
-	groups     []group
-	pageLength int
-	listHashes func(group int) []chain.Hash
+	committee   *committee.Committee
+	listEntries func(group int) []Entry
+	pageLength  int
+	groups      []group
+	// workCount is the number of hashes that were sorted, hashed or encoded since takeWorkCount.
+	workCount int
 }
 
 type group struct {
-	hashes []chain.Hash
-	// digest is nil when the group is stale.
-	digest []byte
+	// summary and page are nil while they are stale.
+	summary *groupSummary
+	page    *groupPage
 }
 
-func newInventory(groupCount, pageLength int, listHashes func(group int) []chain.Hash) inventory {
-	return inventory{groups: make([]group, groupCount), pageLength: pageLength, listHashes: listHashes}
+type groupPage struct {
+	sortedHashes []chain.Hash
+	digest       []byte
+}
+
+func newInventory(config Config) inventory {
+	return inventory{
+		committee: config.Committee, listEntries: config.ListEntries,
+		pageLength: ComputePageLength(config.Committee.CountMembers()), groups: make([]group, config.GroupCount),
+	}
 }
 
 func (v *inventory) invalidateGroup(index int) {
-	v.groups[index].digest = nil
+	v.groups[index] = group{}
 }
 
-// update rebuilds the stale groups, and returns the number of their hashes. The other methods require it.
-func (v *inventory) update() (hashCount int) {
-	for index := range v.groups {
-		if v.groups[index].digest == nil {
-			hashes := v.listHashes(index)
-			v.groups[index] = group{hashes, sortAndDigest(hashes)[:groupDigestSize]}
-			hashCount += len(hashes)
+func (v *inventory) takeWorkCount() int {
+	count := v.workCount
+	v.workCount = 0
+	return count
+}
+
+func (v *inventory) getPage(index int) *groupPage {
+	if v.groups[index].page == nil {
+		var hashes []chain.Hash
+		for _, entry := range v.listEntries(index) {
+			hashes = append(hashes, entry.Hash)
 		}
+		slices.SortFunc(hashes, CompareHashes)
+		v.groups[index].page = &groupPage{hashes, computeDigest(JoinHashes(hashes))}
+		v.workCount += len(hashes)
 	}
-	return hashCount
+	return v.groups[index].page
 }
 
-func sortAndDigest(hashes []chain.Hash) []byte {
-	slices.SortFunc(hashes, CompareHashes)
-	digest := sha256.Sum256(JoinHashes(hashes))
-	return digest[:]
+func computeDigest(hashes []byte) []byte {
+	digest := sha256.Sum256(hashes)
+	return digest[:digestSize]
 }
 
 func (v *inventory) joinDigests() []byte {
-	digests := make([]byte, 0, len(v.groups)*groupDigestSize)
-	for _, group := range v.groups {
-		digests = append(digests, group.digest...)
+	var digests []byte
+	for index := range v.groups {
+		digests = append(digests, v.getPage(index).digest...)
 	}
 	return digests
 }
 
-func (v *inventory) buildReply(request *wire.InventoryRequest) (reply *wire.Inventory, isDifferent bool, err error) {
-	digests, cursor := request.GetGroupDigests(), request.GetCursor()
-	if len(cursor) != 0 && len(cursor) != cursorSize {
-		return nil, false, fmt.Errorf("inventory request has a cursor of %d bytes, expected 0 or %d", len(cursor), cursorSize)
+func (v *inventory) buildReply(requester int, request *wire.InventoryRequest) (*wire.Inventory, error) {
+	if size := len(request.GetCursor()); size != 0 && size != cursorSize {
+		return nil, fmt.Errorf("inventory request has a cursor of %d bytes, expected 0 or %d", size, cursorSize)
 	}
-	reply = v.buildPage(digests, cursor)
+	var reply *wire.Inventory
+	if request.GetWantsSummary() {
+		reply = v.buildSummary(requester)
+	}
+	if reply == nil {
+		reply = v.buildPage(request)
+	}
 	reply.Id = request.GetId()
-	return reply, !bytes.HasPrefix(digests, v.joinDigests()), nil
+	v.workCount += len(reply.GetHashes())/hashSize + len(reply.GetAuthorSets())
+	return reply, nil
 }
 
-// buildPage lists the hashes after cursor in the groups whose digest differs from the requester's.
-func (v *inventory) buildPage(digests, cursor []byte) *wire.Inventory {
+// buildPage lists the hashes after the cursor, in the requested groups whose digest differs from the requester's.
+func (v *inventory) buildPage(request *wire.InventoryRequest) *wire.Inventory {
+	digests, cursor := request.GetGroupDigests(), request.GetCursor()
 	var page []chain.Hash
-	for index, group := range v.groups {
-		hashes := group.hashes
-		if bytes.HasPrefix(digests[min(len(digests), index*groupDigestSize):], group.digest) || (len(cursor) > 0 && index < int(cursor[0])) {
+	for index := range v.groups {
+		if groupMask(request.GetExcludedGroups()).contains(index) || (len(cursor) > 0 && index < int(cursor[0])) {
 			continue
 		}
+		own := v.getPage(index)
+		if bytes.HasPrefix(digests[min(len(digests), index*digestSize):], own.digest) {
+			continue
+		}
+		hashes := own.sortedHashes
 		if len(cursor) > 0 && index == int(cursor[0]) {
 			start, isFound := slices.BinarySearchFunc(hashes, chain.Hash(cursor[1:]), CompareHashes)
 			if isFound {
@@ -102,6 +145,19 @@ func (v *inventory) buildPage(digests, cursor []byte) *wire.Inventory {
 		}
 	}
 	return &wire.Inventory{Hashes: JoinHashes(page)}
+}
+
+func (v *inventory) validateReply(reply *wire.Inventory) error {
+	if size := len(reply.GetNextCursor()); size != 0 && size != cursorSize {
+		return fmt.Errorf("inventory has a next_cursor of %d bytes, expected 0 or %d", size, cursorSize)
+	}
+	if !reply.GetIsSummary() {
+		return validateHashes("inventory", reply.GetHashes(), v.pageLength)
+	}
+	if err := validateHashes("summary", reply.GetHashes(), maxPageLength); err != nil {
+		return err
+	}
+	return v.validateAuthorSets("summary", reply.GetAuthorSets(), maxSummaryLength)
 }
 
 // CompareHashes orders hashes by their bytes.
@@ -118,7 +174,7 @@ func JoinHashes(hashes []chain.Hash) []byte {
 	return data
 }
 
-// SplitHashes is the inverse of JoinHashes. It ignores a trailing partial hash, which ValidateHashes refuses.
+// SplitHashes is the inverse of JoinHashes. It ignores a trailing partial hash.
 func SplitHashes(data []byte) []chain.Hash {
 	hashes := make([]chain.Hash, len(data)/hashSize)
 	for index := range hashes {
@@ -127,8 +183,8 @@ func SplitHashes(data []byte) []chain.Hash {
 	return hashes
 }
 
-// ValidateHashes checks that a field holds at most maxCount whole hashes.
-func ValidateHashes(field string, hashes []byte, maxCount int) error {
+// validateHashes checks that a field holds at most maxCount whole hashes.
+func validateHashes(field string, hashes []byte, maxCount int) error {
 	if len(hashes)%hashSize != 0 || len(hashes) > maxCount*hashSize {
 		return fmt.Errorf("%s has %d bytes, expected at most %d hashes of %d bytes", field, len(hashes), maxCount, hashSize)
 	}

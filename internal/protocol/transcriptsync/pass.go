@@ -2,246 +2,219 @@ package transcriptsync
 
 import (
 	"bytes"
-	"cmp"
-	"fmt"
-	"math"
 	"slices"
-	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
-	"github.com/tuvara-chain/tuvara/internal/timing"
 	"github.com/tuvara-chain/tuvara/internal/wire"
 )
 
+// Need says how much of a group this member repairs.
+type Need uint8
+
 const (
-	// claimTimeout, plus latenciesPerClaim latencies, is how long a peer may hold up the messages requested from it.
-	claimTimeout      = 500 * time.Millisecond
-	latenciesPerClaim = 2
-	// requestTimeout, plus latenciesPerRequest latencies, is how long a request waits for its reply.
-	requestTimeout      = 2 * time.Second
-	latenciesPerRequest = 4
-	// A request is repeated after one timeout, and after twice as long each time. The peer counts as silent from retry
-	// silentRetryCount on, and its pass is abandoned after maxRetryCount.
-	silentRetryCount = 2
-	maxRetryCount    = 4
-	// fetchLength is small enough to spread a whole transcript over many peers.
-	fetchLength = 64
-	// requiredFetchLength applies to FetchFrom, which has only one peer to ask.
-	requiredFetchLength = 256
+	// NeedConflicts repairs only what differs although this member has a message of each of the peer's authors.
+	NeedConflicts Need = iota
+	// NeedAuthors fetches by author. It suits messages that their author and round determine.
+	NeedAuthors
+	// NeedMessages fetches by author, and then by hash what still differs.
+	NeedMessages
+	// NeedHashes fetches only by hash. It suits messages that are often useless, because a refused hash is not fetched again.
+	NeedHashes
 )
 
+// key names a message by its hash, or else all messages of an author in a subgroup.
+type key struct {
+	hash     chain.Hash
+	subgroup Subgroup
+	// author is 0 in a key by hash.
+	author int
+}
+
+type passStep uint8
+
+const (
+	// readingSummary is the first step, and the only one between members that hold the same messages.
+	readingSummary passStep = iota
+	fetchingSummarized
+	readingPages
+	fetchingLastPage
+)
+
+// pass brings this member up to what one peer held at its start.
 type pass struct {
-	// cursor is the position after the current page.
-	cursor     []byte
-	isLastPage bool
-	// missing holds the hashes of the current page that were not requested yet.
-	missing []chain.Hash
+	step passStep
+	// missing holds the keys of the last inventory that were not requested yet.
+	missing []key
+	// differences holds the author sets of the summary that did not match.
+	differences []*wire.AuthorSet
+	// listedGroups are read page by page, from cursor on.
+	listedGroups groupMask
+	cursor       []byte
 	// isBlocked means that other peers held the claims on all of missing. It is scanned again when the first is released,
 	// so that no peer can make each of its replies cost a scan of every page.
 	isBlocked bool
 	// hasRefusal means that a fetched message was not admitted. It may have preceded a message that it depends on, so the
-	// pass is repeated, once.
+	// pages are read again, once.
 	hasRefusal, isRepetition bool
 }
 
-type request struct {
-	id uint64
-	// hashes is nil in a request for a page.
-	hashes []chain.Hash
-	sentAt time.Duration
-	// claimDeadline is 0 once the request holds no claims.
-	claimDeadline time.Duration
-	retryAt       time.Duration
-	retryCount    int
-	// isRenewed limits the retries that the peer's requests cause to one, or two slow peers would trigger each other forever.
-	isRenewed bool
-}
+// allGroups is listed by a peer that sends no summary.
+const allGroups = ^groupMask(0)
 
-// AnswerInventoryRequest sends a page of the inventory. It returns the number of hashes that it had to sort or encode,
-// and whether the two inventories differ.
-func (s *Syncer) AnswerInventoryRequest(member int, request *wire.InventoryRequest) (hashCount int, isDifferent bool, err error) {
-	hashCount = s.inventory.update()
-	reply, isDifferent, err := s.inventory.buildReply(request)
+// AnswerInventoryRequest sends a summary or a page. It returns the work that this took, in hashes.
+func (s *Syncer) AnswerInventoryRequest(member int, request *wire.InventoryRequest) (workCount int, err error) {
+	s.inventory.takeWorkCount()
+	reply, err := s.inventory.buildReply(member, request)
 	if err != nil {
-		return hashCount, false, err
+		return 0, err
 	}
 	s.config.Send(member, &wire.CeremonyFrame{Payload: &wire.CeremonyFrame_Inventory{Inventory: reply}})
-	if own := s.peers[member].request; own != nil && own.hashes == nil && own.retryCount > 0 && !own.isRenewed {
-		// The peer has probably just learned of the ceremony, and dropped the earlier requests.
-		own.retryAt = s.now
-		own.retryCount = 0
-		own.isRenewed = true
-	}
-	return hashCount + len(reply.GetHashes())/hashSize, isDifferent, nil
+	p := &s.peers[member]
+	p.lacksSummaries = p.lacksSummaries || (!request.GetWantsSummary() && request.GetExcludedGroups() == 0)
+	s.renewRequest(p)
+	return s.inventory.takeWorkCount(), nil
 }
 
-// HandleInventory takes a page from a member.
-func (s *Syncer) HandleInventory(member int, page *wire.Inventory) error {
-	if err := ValidateHashes("inventory", page.GetHashes(), s.inventory.pageLength); err != nil {
-		return err
-	}
-	if size := len(page.GetNextCursor()); size != 0 && size != cursorSize {
-		return fmt.Errorf("inventory has a next_cursor of %d bytes, expected 0 or %d", size, cursorSize)
+// HandleInventory takes a summary or a page from a member. It returns the work that this took, in hashes.
+func (s *Syncer) HandleInventory(member int, reply *wire.Inventory) (workCount int, err error) {
+	if err := s.inventory.validateReply(reply); err != nil {
+		return 0, err
 	}
 	p := &s.peers[member]
-	if p.request == nil || p.request.hashes != nil || page.GetId() != p.request.id {
-		return nil
+	if p.request == nil || p.request.keys != nil || reply.GetId() != p.request.id {
+		return 0, nil
 	}
+	s.inventory.takeWorkCount()
 	s.finishRequest(p)
-	hashes := SplitHashes(page.GetHashes())
-	p.pass.missing = slices.DeleteFunc(hashes, func(hash chain.Hash) bool { return !s.config.IsMissing(hash) })
-	p.pass.cursor = bytes.Clone(page.GetNextCursor())
-	p.pass.isLastPage = len(p.pass.cursor) == 0
-	s.sendRequests()
-	return nil
-}
-
-// HandleBatch takes a batch from a member after its messages were offered to the transcript.
-func (s *Syncer) HandleBatch(member int, batch *wire.MessageBatch) {
-	p := &s.peers[member]
-	if p.request == nil || p.request.hashes == nil || p.request.id != batch.GetFetchId() {
-		return
-	}
-	hashes := p.request.hashes
-	s.finishRequest(p)
-	if p.pass != nil {
-		answeredCount := max(1, len(hashes)-int(min(batch.GetUnansweredCount(), fetchLength)))
-		p.pass.hasRefusal = p.pass.hasRefusal || slices.ContainsFunc(hashes[:answeredCount], s.config.IsMissing)
-		p.pass.missing = slices.Insert(p.pass.missing, 0, hashes[answeredCount:]...)
-	}
-	s.sendRequests()
-}
-
-// sendRequests gives each idle peer its next request. In a fixed order, two peers that withhold their replies could pass
-// a message between them forever, so the peers that have held claims for the shortest time go first.
-func (s *Syncer) sendRequests() {
-	s.hasWork = false
-	slices.SortStableFunc(s.active, func(a, b *peer) int { return cmp.Compare(a.totalFetchTime, b.totalFetchTime) })
-	s.active = slices.DeleteFunc(s.active, func(p *peer) bool {
-		if p.request == nil {
-			s.continuePeer(p)
-		}
-		p.isActive = p.request != nil || p.pass != nil
-		return !p.isActive
-	})
-}
-
-func (s *Syncer) continuePeer(p *peer) {
-	hashes := s.takeHashes(&p.required, requiredFetchLength, nil)
-	if hashes != nil {
-		s.startRequest(p, hashes)
-		return
-	}
-	if p.pass == nil || (p.pass.isBlocked && s.claims[p.pass.missing[0]]) {
-		return
-	}
-	p.pass.isBlocked = false
-	switch hashes := s.takeHashes(&p.pass.missing, fetchLength, s.claims); {
-	case hashes != nil:
-		s.startRequest(p, hashes)
-	case len(p.pass.missing) > 0:
-		p.pass.isBlocked = true
-	case !p.pass.isLastPage:
-		s.startRequest(p, nil)
-	case p.pass.hasRefusal && !p.pass.isRepetition:
-		p.pass = &pass{isRepetition: true}
-		s.startRequest(p, nil)
-	default:
-		p.pass = nil
-		s.synced.Add(p.member)
-		s.startCredit += 2
-	}
-}
-
-// takeHashes removes up to limit missing hashes from list and returns them. It leaves those in excluded, and drops those
-// that are no longer missing.
-func (s *Syncer) takeHashes(list *[]chain.Hash, limit int, excluded map[chain.Hash]bool) []chain.Hash {
-	var taken []chain.Hash
-	*list = slices.DeleteFunc(*list, func(hash chain.Hash) bool {
-		if len(taken) == limit {
-			return false
-		}
-		if !s.config.IsMissing(hash) {
-			return true
-		}
-		if !excluded[hash] {
-			taken = append(taken, hash)
-		}
-		return !excluded[hash]
-	})
-	return taken
-}
-
-func (s *Syncer) computeTimeout() time.Duration {
-	return requestTimeout + latenciesPerRequest*s.latency
-}
-
-func (s *Syncer) startRequest(p *peer, hashes []chain.Hash) {
-	s.lastRequestID++
-	p.request = &request{id: s.lastRequestID, hashes: hashes, sentAt: s.now, retryAt: s.now + s.computeTimeout()}
-	if hashes != nil {
-		// The other peers get over one timeout in which to deliver the messages before this one is asked again.
-		p.request.retryAt += s.computeTimeout()
-		p.request.claimDeadline = s.now + claimTimeout + latenciesPerClaim*s.latency
-	}
+	hashes := SplitHashes(reply.GetHashes())
 	for _, hash := range hashes {
-		s.claims[hash] = true
-	}
-	s.sendRequest(p)
-}
-
-func (s *Syncer) sendRequest(p *peer) {
-	frame := &wire.CeremonyFrame{}
-	if hashes := p.request.hashes; hashes != nil {
-		frame.Payload = &wire.CeremonyFrame_FetchRequest{FetchRequest: &wire.FetchRequest{Id: p.request.id, Hashes: JoinHashes(hashes)}}
-	} else {
-		s.inventory.update()
-		request := &wire.InventoryRequest{
-			Id: p.request.id, GroupDigests: s.inventory.joinDigests(), Cursor: p.pass.cursor, NeedsShare: s.config.NeedsShare(),
+		if s.config.IsMissing(hash) {
+			p.pass.missing = append(p.pass.missing, key{hash: hash})
 		}
-		frame.Payload = &wire.CeremonyFrame_InventoryRequest{InventoryRequest: request}
 	}
-	s.config.Send(p.member, frame)
+	if reply.GetIsSummary() {
+		s.readSummary(p.pass, reply.GetAuthorSets())
+	} else {
+		p.readPage(reply.GetNextCursor())
+	}
+	s.sendRequests()
+	return len(hashes) + s.inventory.takeWorkCount(), nil
 }
 
-// checkRequest handles an overdue request. A retry keeps the id, so the reply to any attempt completes the request.
-func (s *Syncer) checkRequest(p *peer) {
-	request := p.request
-	if request == nil {
+// readSummary leaves the authors beyond maxPageLength to the pages, which bounds the memory of a pass.
+func (s *Syncer) readSummary(pass *pass, sets []*wire.AuthorSet) {
+	pass.step = fetchingSummarized
+	for _, set := range sets {
+		relation, authors := s.inventory.compareSet(set)
+		if relation == holdsAll {
+			continue
+		}
+		pass.differences = append(pass.differences, &wire.AuthorSet{
+			Group: set.GetGroup(), Round: set.GetRound(), Authors: bytes.Clone(set.GetAuthors()), Digest: bytes.Clone(set.GetDigest()),
+		})
+		subgroup := Subgroup{int(set.GetGroup()), set.GetRound()}
+		if !s.isFetchedByAuthor(subgroup.Group) {
+			continue
+		}
+		if len(pass.missing)+len(authors) > maxPageLength {
+			pass.listedGroups |= 1 << subgroup.Group
+			continue
+		}
+		for _, author := range authors {
+			pass.missing = append(pass.missing, key{subgroup: subgroup, author: author})
+		}
+	}
+}
+
+func (p *peer) readPage(nextCursor []byte) {
+	if p.pass.step == readingSummary {
+		p.lacksSummaries = true
+		p.pass.listedGroups = allGroups
+	}
+	p.pass.cursor = bytes.Clone(nextCursor)
+	p.pass.step = readingPages
+	if len(nextCursor) == 0 {
+		p.pass.step = fetchingLastPage
+	}
+}
+
+func (s *Syncer) isFetchedByAuthor(group int) bool {
+	need := s.config.SelectNeed(group)
+	return need == NeedAuthors || need == NeedMessages
+}
+
+func (s *Syncer) isMissing(sought key) bool {
+	if sought.author == 0 {
+		return s.config.IsMissing(sought.hash)
+	}
+	return s.isFetchedByAuthor(sought.subgroup.Group) && s.config.LacksAuthor(sought.subgroup, sought.author)
+}
+
+// continuePass sends the next request of a pass, unless it is blocked or has ended.
+func (s *Syncer) continuePass(p *peer) {
+	pass := p.pass
+	if pass.isBlocked && s.claims[pass.missing[0]] {
 		return
 	}
-	if s.now >= request.claimDeadline {
-		s.releaseClaims(p)
-	}
-	switch {
-	case s.now < request.retryAt:
-	case request.hashes != nil && !slices.ContainsFunc(request.hashes, s.config.IsMissing):
-		s.finishRequest(p)
-	case request.retryCount == maxRetryCount:
-		s.SetConnection(p.member, p.isConnected)
-	default:
-		request.retryCount++
-		request.retryAt = s.now + timing.ComputeBackoff(s.computeTimeout(), math.MaxInt64, request.retryCount)
-		s.sendRequest(p)
-	}
-}
-
-func (s *Syncer) finishRequest(p *peer) {
-	if p.request != nil {
-		s.releaseClaims(p)
-		p.request = nil
-		s.hasWork = true
-	}
-}
-
-func (s *Syncer) releaseClaims(p *peer) {
-	if p.request.claimDeadline == 0 {
+	keys := s.takeKeys(&pass.missing, passHashLimit, s.claims)
+	pass.isBlocked = keys == nil && len(pass.missing) > 0
+	if keys != nil {
+		s.startRequest(p, keys)
 		return
 	}
-	for _, hash := range p.request.hashes {
-		delete(s.claims, hash)
+	if pass.isBlocked {
+		return
 	}
-	p.totalFetchTime += s.now - p.request.sentAt
-	p.request.claimDeadline = 0
-	s.hasWork = true
+	if pass.step == fetchingSummarized {
+		pass.listedGroups |= s.selectDifferingGroups(pass.differences)
+		pass.differences = nil
+		if pass.listedGroups != 0 {
+			pass.step = readingPages
+			pass.hasRefusal = false
+		}
+	}
+	if pass.step == fetchingLastPage && pass.hasRefusal && !pass.isRepetition {
+		pass.step = readingPages
+		pass.isRepetition = true
+	}
+	if pass.step == readingSummary || pass.step == readingPages {
+		s.startRequest(p, nil)
+		return
+	}
+	s.finishPass(p)
+}
+
+// selectDifferingGroups runs after the fetches by author, and returns the groups in which only hashes can show what is missing.
+func (s *Syncer) selectDifferingGroups(sets []*wire.AuthorSet) (groups groupMask) {
+	for _, set := range sets {
+		subgroup := Subgroup{int(set.GetGroup()), set.GetRound()}
+		if groups.contains(subgroup.Group) {
+			continue
+		}
+		relation, authors := s.inventory.compareSet(set)
+		isDifferent := relation != holdsAll
+		switch s.config.SelectNeed(subgroup.Group) {
+		case NeedConflicts:
+			isDifferent = relation == differsInContent
+		case NeedAuthors:
+			isDifferent = slices.ContainsFunc(authors, func(author int) bool { return s.config.LacksAuthor(subgroup, author) })
+		}
+		if isDifferent {
+			groups |= 1 << subgroup.Group
+		}
+	}
+	return groups
+}
+
+func (s *Syncer) buildInventoryRequest(p *peer) *wire.InventoryRequest {
+	request := &wire.InventoryRequest{
+		Id: p.request.id, NeedsShare: s.config.NeedsShare(), WantsSummary: p.pass.step == readingSummary, Cursor: p.pass.cursor,
+	}
+	if p.pass.step != readingSummary {
+		request.ExcludedGroups = uint32(^p.pass.listedGroups)
+	}
+	if p.lacksSummaries {
+		request.GroupDigests = s.inventory.joinDigests()
+	}
+	return request
 }

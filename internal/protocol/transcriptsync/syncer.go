@@ -1,15 +1,17 @@
-// Package transcriptsync repairs the messages that a ceremony's member has missed. It knows messages only by their
-// hashes, and has no I/O or clock.
+// Package transcriptsync repairs the messages that a ceremony's member has missed, at a cost in proportion to what it lacks.
+// It knows messages only by their group, round, author and hash, and has no I/O or clock.
 //
-// A pass with a peer reads that peer's inventory page by page, and fetches the missing messages of a page before it
-// asks for the next.
+// A pass with a peer starts with its summary: for each group and round, a bitmap of the authors and a digest of their
+// messages. The member fetches the messages of the authors that it lacks, and then compares the digests. One differs only
+// if an author has signed two messages, or the transcript has refused one. The member then reads that group's hashes page
+// by page, and fetches the missing messages of a page before it asks for the next. A peer of 32be1b4 sends only pages.
 //
 // Invariants:
-//   - A pass with an honest peer requests every missing message that the peer listed, and ends, whatever the transcript
-//     admits. So a limit can delay a repair, but never prevents it.
+//   - A pass with an honest peer requests every missing message that the peer held and this member needs or has signed,
+//     and ends, whatever the transcript admits. So a limit can delay a repair, but never prevents it.
 //   - At most one request per peer is outstanding, and its retries back off. A message is fetched from one peer at a
 //     time, so the work does not grow when replies are slow.
-//   - The memory per peer is one page, and each hash of FetchFrom once.
+//   - The memory per peer is one summary or page, and each hash of FetchFrom once.
 package transcriptsync
 
 import (
@@ -23,10 +25,14 @@ import (
 )
 
 const (
-	// queuedPassBurst passes of the queue start in each queuedPassInterval, and each finished pass starts two more. So a
-	// member with an empty transcript reads a few whole inventories, and then only compares digests with the other peers.
-	queuedPassBurst    = 8
-	queuedPassInterval = 500 * time.Millisecond
+	// Queued passes start on credit, of which a member gets backgroundCredit in each creditInterval, up to creditBurst.
+	// So one new connection gets its pass at once, and a thousand cost a few passes a second.
+	creditInterval   = 500 * time.Millisecond
+	backgroundCredit = 2
+	creditBurst      = 8
+	// While the member needs more synced peers, it gets creditBurst in each interval, and each finished pass starts another,
+	// or two below passWindow outstanding requests. So it fetches from the first few, and only compares digests with the rest.
+	passWindow = 64
 	// minPassInterval limits the passes that a peer can cause by reconnecting or by its requests.
 	minPassInterval = time.Second
 	// backoffDivisor makes the interval of the periodic passes this part of the time since ResetBackoff.
@@ -41,12 +47,16 @@ type Config struct {
 	// DrawPeer returns a member with a probability in proportion to its weight. Every second periodic pass uses it, so
 	// that many light, faulty members cannot take nearly all passes. It is nil if PeerOrder is already in that proportion.
 	DrawPeer func() int
-	// GroupCount is the number of groups. A message can be admitted once the earlier groups are complete.
+	// GroupCount is the number of groups, at most 32. A message can be admitted once the earlier groups are complete.
 	GroupCount int
-	// ListHashes returns a new slice with the hashes that this member advertises in a group.
-	ListHashes func(group int) []chain.Hash
-	// IsMissing reports whether a message is worth fetching.
-	IsMissing func(chain.Hash) bool
+	// ListEntries returns a new slice with what this member advertises in a group, sorted by round, author and hash.
+	ListEntries func(group int) []Entry
+	SelectNeed  func(group int) Need
+	// IsMissing reports whether a message is worth fetching, and LacksAuthor whether an author's messages in a subgroup are.
+	IsMissing   func(chain.Hash) bool
+	LacksAuthor func(subgroup Subgroup, author int) bool
+	// NeedsAllPeers reports whether this member waits for passes with more peers than the weight f+1, which it always needs.
+	NeedsAllPeers func() bool
 	// NeedsShare returns the value of InventoryRequest.needs_share.
 	NeedsShare func() bool
 	Send       func(member int, frame *wire.CeremonyFrame)
@@ -67,18 +77,23 @@ type Syncer struct {
 
 	// peers is indexed by position.
 	peers []peer
-	// queued peers wait for a pass to start. active peers have a pass, a request or required hashes.
-	queued, active []*peer
+	// queued peers wait for credit to start a pass, and urgent ones only for minPassInterval.
+	queued, urgent []*peer
+	// ready peers have no request, but may have something to ask. hasWork means that one of them may be able to.
+	ready   []*peer
+	hasWork bool
 	// synced holds the peers with which a pass that began after the last Restart has finished.
 	synced *committee.Set
-	// claims holds the hashes in fetches that are not overdue.
-	claims        map[chain.Hash]bool
-	lastRequestID uint64
-	// hasWork is set when an active peer may be able to send its next request.
-	hasWork bool
 
-	startCredit   int
-	creditResetAt time.Duration
+	// claims holds the keys in fetches that are not overdue.
+	claims        map[key]bool
+	lastRequestID uint64
+	requestCount  int
+	// nextCheck is no later than the first deadline of an outstanding request.
+	nextCheck timing.Deadline
+
+	credit       int
+	nextCreditAt time.Duration
 
 	rate                                       Rate
 	orderIndex, selectionCount                 int
@@ -86,27 +101,30 @@ type Syncer struct {
 }
 
 type peer struct {
-	member             int
-	isConnected        bool
-	isQueued, isActive bool
-	nextPassAt         time.Duration
-	pass               *pass
-	request            *request
-	// required holds hashes to fetch from this peer even if another one was asked for them.
-	required []chain.Hash
+	member      int
+	isConnected bool
+	// lacksSummaries means that the process on the current connection has shown itself to be 32be1b4.
+	lacksSummaries bool
+	// These say which lists of the Syncer hold the peer.
+	isQueued, isUrgent, isReady bool
+	nextPassAt                  time.Duration
+	pass                        *pass
+	request                     *request
+	// required holds the keys to fetch from this peer even if another one was asked for them.
+	required []key
 	// totalFetchTime is how long fetches from this peer have held their claims. Peers with less are asked first.
 	totalFetchTime time.Duration
 }
 
 // New returns a Syncer without connections.
 func New(config Config) *Syncer {
-	memberCount := len(config.PeerOrder)
 	s := &Syncer{
 		config:    config,
-		inventory: newInventory(config.GroupCount, ComputePageLength(memberCount), config.ListHashes),
-		peers:     make([]peer, memberCount+1),
+		inventory: newInventory(config),
+		peers:     make([]peer, len(config.PeerOrder)+1),
 		synced:    config.Committee.NewSet(),
-		claims:    map[chain.Hash]bool{},
+		claims:    map[key]bool{},
+		credit:    creditBurst,
 	}
 	for member := range s.peers {
 		s.peers[member].member = member
@@ -123,18 +141,23 @@ func (s *Syncer) SetTime(now, latency time.Duration) {
 // SetConnection reports that a connection opened or was replaced, or that it closed.
 func (s *Syncer) SetConnection(member int, isConnected bool) {
 	p := &s.peers[member]
-	s.finishRequest(p)
+	s.resetPeer(p)
 	p.isConnected = isConnected
+	p.lacksSummaries = false
+}
+
+func (s *Syncer) resetPeer(p *peer) {
+	s.finishRequest(p)
 	p.pass = nil
 	p.required = nil
 }
 
-// InvalidateGroup reports that the result of ListHashes may have changed.
+// InvalidateGroup reports that the result of ListEntries may have changed.
 func (s *Syncer) InvalidateGroup(group int) {
 	s.inventory.invalidateGroup(group)
 }
 
-// QueuePass asks for a pass with a connected member.
+// QueuePass asks for a pass with a connected member, within the budget for all such passes.
 func (s *Syncer) QueuePass(member int) {
 	if p := &s.peers[member]; p.isConnected && !p.isQueued {
 		p.isQueued = true
@@ -142,25 +165,39 @@ func (s *Syncer) QueuePass(member int) {
 	}
 }
 
+// QueueUrgentPass asks for a pass with a connected member that is known to hold something which this one needs.
+func (s *Syncer) QueueUrgentPass(member int) {
+	if p := &s.peers[member]; p.isConnected && !p.isUrgent {
+		p.isUrgent = true
+		s.urgent = append(s.urgent, p)
+	}
+}
+
 // FetchFrom requests messages from a connected member that is known to hold them, whoever else was asked for them.
 func (s *Syncer) FetchFrom(member int, hashes []chain.Hash) {
-	if p := &s.peers[member]; p.isConnected {
-		queued := slices.SortedFunc(slices.Values(p.required), CompareHashes)
-		for _, hash := range hashes {
-			if _, isQueued := slices.BinarySearchFunc(queued, hash, CompareHashes); !isQueued {
-				p.required = append(p.required, hash)
-			}
-		}
-		s.activatePeer(p)
-		s.sendRequests()
+	p := &s.peers[member]
+	if !p.isConnected {
+		return
 	}
+	isRequired := map[key]bool{}
+	for _, required := range p.required {
+		isRequired[required] = true
+	}
+	for _, hash := range hashes {
+		if !isRequired[key{hash: hash}] {
+			p.required = append(p.required, key{hash: hash})
+		}
+	}
+	s.markReady(p)
+	s.sendRequests()
 }
 
 // Restart discounts all passes so far, also the running ones, and queues one with each connected member.
 func (s *Syncer) Restart() {
 	s.synced = s.config.Committee.NewSet()
+	s.credit = creditBurst
 	for _, member := range s.config.PeerOrder {
-		s.SetConnection(member, s.peers[member].isConnected)
+		s.resetPeer(&s.peers[member])
 		s.peers[member].nextPassAt = 0
 		s.QueuePass(member)
 	}
@@ -178,11 +215,14 @@ func (s *Syncer) IsSynced(member int) bool {
 
 // HasPendingPeer reports whether a connected member that is not synced has yet to be asked, or is still answering.
 func (s *Syncer) HasPendingPeer() bool {
-	isPending := func(p *peer) bool {
+	for member := range s.peers {
+		p := &s.peers[member]
 		isSilent := p.request != nil && p.request.retryCount >= silentRetryCount
-		return p.isConnected && !s.IsSynced(p.member) && !isSilent && (p.isQueued || p.pass != nil)
+		if p.isConnected && !s.IsSynced(member) && !isSilent && (p.isQueued || p.isUrgent || p.pass != nil) {
+			return true
+		}
 	}
-	return slices.ContainsFunc(s.queued, isPending) || slices.ContainsFunc(s.active, isPending)
+	return false
 }
 
 // ResetBackoff returns the periodic passes to their shortest interval.
@@ -214,12 +254,13 @@ func (s *Syncer) Advance(rate Rate) {
 		s.lastPeriodAt = s.now
 		s.backoffStart = s.now
 	}
-	for _, p := range s.active {
-		s.checkRequest(p)
+	if s.nextCheck.IsDue(s.now) {
+		s.checkRequests()
 	}
 	if rate.PeerCount > 0 && s.now >= s.computePeriodEnd() {
 		s.startPeriodicPasses()
 	}
+	s.addCredit()
 	for s.startQueuedPasses(); s.hasWork; s.startQueuedPasses() {
 		s.sendRequests()
 	}
@@ -230,14 +271,10 @@ func (s *Syncer) AddDeadlines(wake *timing.Deadline) {
 	if s.rate.PeerCount > 0 {
 		wake.ArmByNext(s.now, s.computePeriodEnd())
 	}
-	if len(s.queued) > 0 {
-		wake.ArmByNext(s.now, s.creditResetAt)
+	if len(s.queued)+len(s.urgent) > 0 {
+		wake.ArmByNext(s.now, s.nextCreditAt)
 	}
-	for _, p := range s.active {
-		if p.request != nil {
-			wake.ArmByNext(s.now, p.request.claimDeadline, p.request.retryAt)
-		}
-	}
+	wake.ArmByNext(s.now, s.nextCheck.GetTime())
 }
 
 func (s *Syncer) computePeriodEnd() time.Duration {
@@ -269,36 +306,74 @@ func (s *Syncer) selectPeriodicPeer() int {
 	return s.config.PeerOrder[s.orderIndex]
 }
 
-func (s *Syncer) startQueuedPasses() {
-	if len(s.queued) > 0 && s.now >= s.creditResetAt {
-		s.startCredit = queuedPassBurst
-		s.creditResetAt = s.now + queuedPassInterval
+func (s *Syncer) needsMorePeers() bool {
+	return !s.synced.ExceedsFaultLimit() || s.config.NeedsAllPeers()
+}
+
+func (s *Syncer) addCredit() {
+	if s.now < s.nextCreditAt {
+		return
 	}
-	s.queued = slices.DeleteFunc(s.queued, func(p *peer) bool {
-		if p.isConnected && p.pass == nil {
-			if s.startCredit == 0 || s.now < p.nextPassAt {
-				return false
-			}
-			s.startCredit--
+	intervalCount := 1 + int(min((s.now-s.nextCreditAt)/creditInterval, creditBurst))
+	s.credit = min(creditBurst, s.credit+intervalCount*backgroundCredit)
+	if s.needsMorePeers() {
+		s.credit = creditBurst
+	}
+	s.nextCreditAt = s.now + creditInterval
+}
+
+func (s *Syncer) startQueuedPasses() {
+	s.urgent = slices.DeleteFunc(s.urgent, func(p *peer) bool {
+		p.isUrgent = s.isPassPremature(p)
+		if !p.isUrgent {
 			s.startPass(p)
 		}
-		p.isQueued = false
-		return true
+		return !p.isUrgent
 	})
+	for index := 0; index < len(s.queued) && s.credit > 0; {
+		p := s.queued[index]
+		if s.isPassPremature(p) {
+			index++
+			continue
+		}
+		p.isQueued = false
+		s.queued = slices.Delete(s.queued, index, index+1)
+		if p.isConnected && p.pass == nil {
+			s.credit--
+			s.startPass(p)
+		}
+	}
 }
 
+func (s *Syncer) isPassPremature(p *peer) bool {
+	return p.isConnected && p.pass == nil && s.now < p.nextPassAt
+}
+
+// startPass does nothing if the peer has one, or no connection.
 func (s *Syncer) startPass(p *peer) {
-	if p.pass == nil {
+	if p.isConnected && p.pass == nil {
 		p.pass = &pass{}
 		p.nextPassAt = s.now + minPassInterval
+		s.markReady(p)
 	}
-	s.activatePeer(p)
 }
 
-func (s *Syncer) activatePeer(p *peer) {
-	if !p.isActive {
-		p.isActive = true
-		s.active = append(s.active, p)
+func (s *Syncer) finishPass(p *peer) {
+	p.pass = nil
+	s.synced.Add(p.member)
+	if !s.needsMorePeers() {
+		return
+	}
+	s.credit++
+	if s.requestCount < passWindow {
+		s.credit++
+	}
+}
+
+func (s *Syncer) markReady(p *peer) {
+	if !p.isReady {
+		p.isReady = true
+		s.ready = append(s.ready, p)
 	}
 	s.hasWork = true
 }

@@ -1,164 +1,65 @@
 package transcriptsync
 
 import (
-	"crypto/sha256"
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/tuvara-chain/tuvara/chain"
-	"github.com/tuvara-chain/tuvara/internal/committee"
-	"github.com/tuvara-chain/tuvara/internal/timing"
+	"github.com/tuvara-chain/tuvara/internal/require"
 	"github.com/tuvara-chain/tuvara/internal/wire"
 )
 
-const (
-	testGroupCount  = 3
-	testReplyLength = 8
-)
-
-// testMember holds messages that consist of their hash, whose last byte selects the group.
-type testMember struct {
-	*Syncer
-	t    *testing.T
-	held map[chain.Hash]bool
-	// isAdmitted may refuse a fetched message.
-	isAdmitted func(chain.Hash) bool
-	sent       []sentFrame
-}
-
-type sentFrame struct {
-	member int
-	frame  *wire.CeremonyFrame
-}
-
-func buildHashes(count int) []chain.Hash {
-	hashes := make([]chain.Hash, count)
-	for index := range hashes {
-		hashes[index] = sha256.Sum256(fmt.Append(nil, index))
-	}
-	return slices.SortedFunc(slices.Values(hashes), CompareHashes)
-}
-
-// newTestMember returns member 1, connected to all others.
-func newTestMember(t *testing.T, memberCount int, hashes []chain.Hash) *testMember {
-	m := &testMember{t: t, held: map[chain.Hash]bool{}, isAdmitted: func(chain.Hash) bool { return true }}
-	for _, hash := range hashes {
-		m.held[hash] = true
-	}
-	config := Config{
-		Committee: committee.NewEqual(memberCount, 1), GroupCount: testGroupCount, ListHashes: m.listGroup,
-		IsMissing:  func(hash chain.Hash) bool { return !m.held[hash] },
-		NeedsShare: func() bool { return false },
-		Send:       func(member int, frame *wire.CeremonyFrame) { m.sent = append(m.sent, sentFrame{member, frame}) },
-	}
-	for member := 1; member <= memberCount; member++ {
-		config.PeerOrder = append(config.PeerOrder, member)
-	}
-	m.Syncer = New(config)
-	for member := 2; member <= memberCount; member++ {
-		m.SetConnection(member, true)
-	}
-	return m
-}
-
-func (m *testMember) listGroup(group int) (hashes []chain.Hash) {
-	for hash := range m.held {
-		if int(hash[hashSize-1])%testGroupCount == group {
-			hashes = append(hashes, hash)
+func TestCatchUpFetchesEachMessageOnceAndSyncsWithFewPeers(t *testing.T) {
+	const memberCount = 1000
+	messages := buildMessages(memberCount, 7*(memberCount-1))
+	for needsAllPeers, maxSyncedCount := range map[bool]int{false: memberCount/3 + 2*passWindow, true: memberCount - 1} {
+		m := newTestMember(t, memberCount, nil)
+		m.needsAllPeers = needsAllPeers
+		m.Restart()
+		received := m.answerRequests(newTestMember(t, memberCount, messages))
+		synced := m.GetSynced()
+		if !synced.ExceedsFaultLimit() || synced.CountMembers() > maxSyncedCount || m.HasPendingPeer() == needsAllPeers {
+			t.Errorf("synced with %d members, expected over f and at most %d; needsAllPeers: %t", synced.CountMembers(), maxSyncedCount, needsAllPeers)
+		}
+		if received.fetchedCount != len(messages) || received.listedCount > 0 || received.inventoryCount != synced.CountMembers() {
+			t.Errorf("received %+v, expected each of %d messages once, and only one summary per peer", received, len(messages))
 		}
 	}
-	return hashes
 }
 
-// answerRequests plays every peer with source until no request is left, and returns the hashes listed and fetched.
-// Fetch replies are truncated.
-func (m *testMember) answerRequests(source *testMember) (listedCount, fetchedCount int) {
-	for m.Advance(Rate{}); len(m.sent) > 0; m.Advance(Rate{}) {
-		member, frame := m.sent[0].member, m.sent[0].frame
-		m.sent = m.sent[1:]
-		if request := frame.GetInventoryRequest(); request != nil {
-			if _, _, err := source.AnswerInventoryRequest(2, request); err != nil {
-				m.t.Fatal(err)
-			}
-			page := source.sent[len(source.sent)-1].frame.GetInventory()
-			listedCount += len(page.GetHashes()) / hashSize
-			m.deliverPage(member, page)
-			continue
-		}
-		requested := SplitHashes(frame.GetFetchRequest().GetHashes())
-		answered := requested[:min(len(requested), testReplyLength)]
-		for _, hash := range answered {
-			if fetchedCount++; m.isAdmitted(hash) {
-				m.held[hash] = true
-				m.InvalidateGroup(int(hash[hashSize-1]) % testGroupCount)
-			}
-		}
-		m.HandleBatch(member, &wire.MessageBatch{FetchId: frame.GetFetchRequest().GetId(), UnansweredCount: uint32(len(requested) - len(answered))})
-	}
-	return listedCount, fetchedCount
-}
-
-func (m *testMember) deliverPage(member int, page *wire.Inventory) {
-	if err := m.HandleInventory(member, page); err != nil {
-		m.t.Fatal(err)
-	}
-}
-
-func (m *testMember) runUntil(end time.Duration, rate Rate) {
-	for m.Advance(rate); m.now < end; m.Advance(rate) {
-		wake := timing.NewDeadline(end)
-		m.AddDeadlines(&wake)
-		m.SetTime(wake.GetTime(), 0)
-	}
-}
-
-func TestOnePassFetchesMessagesThatDependOnLastPage(t *testing.T) {
-	hashes := buildHashes(10 * ComputePageLength(4))
-	m, last := newTestMember(t, 4, nil), hashes[len(hashes)-1]
-	m.isAdmitted = func(hash chain.Hash) bool { return hash == last || m.held[last] }
-	m.QueuePass(2)
-	m.answerRequests(newTestMember(t, 4, hashes))
-	if len(m.held) != len(hashes) || !m.IsSynced(2) {
-		t.Errorf("holds %d of %d messages; synced: %v", len(m.held), len(hashes), m.IsSynced(2))
-	}
-}
-
-func TestPassEndsAlthoughNothingIsAdmitted(t *testing.T) {
-	hashes := buildHashes(10 * ComputePageLength(4))
-	m := newTestMember(t, 4, nil)
-	m.isAdmitted = func(chain.Hash) bool { return false }
-	m.QueuePass(2)
-	if _, count := m.answerRequests(newTestMember(t, 4, hashes)); count != 2*len(hashes) || !m.IsSynced(2) {
-		t.Errorf("fetched %d messages, expected each of %d twice; synced: %v", count, len(hashes), m.IsSynced(2))
-	}
-}
-
-func TestCatchUpFetchesEachMessageOnceAndReadsFewInventories(t *testing.T) {
+func TestRemainingQueuedPassesRunWithinBudget(t *testing.T) {
 	const memberCount = 300
-	hashes := buildHashes(7 * memberCount)
+	m, source := newTestMember(t, memberCount, nil), newTestMember(t, memberCount, nil)
+	m.Restart()
+	for m.answerRequests(source); m.HasPendingPeer(); {
+		m.runUntil(m.now+creditInterval, Rate{})
+		if count := m.answerRequests(source).inventoryCount; count == 0 || count > backgroundCredit {
+			t.Fatalf("%d passes started at %v, expected 1 to %d", count, m.now, backgroundCredit)
+		}
+	}
+}
+
+func TestUrgentPassNeedsNoCredit(t *testing.T) {
+	const memberCount = 300
 	m := newTestMember(t, memberCount, nil)
 	m.Restart()
-	listedCount, fetchedCount := m.answerRequests(newTestMember(t, memberCount, hashes))
-	if m.GetSynced().CountMembers() != memberCount-1 || fetchedCount != len(hashes) || listedCount > queuedPassBurst*len(hashes) {
-		t.Errorf("synced with %d members after listing %d and fetching %d of %d messages", m.GetSynced().CountMembers(), listedCount, fetchedCount, len(hashes))
-	}
-}
-
-func TestPageOmitsEqualGroups(t *testing.T) {
-	hashes := buildHashes(12)
-	source := newTestMember(t, 4, hashes)
-	m := newTestMember(t, 4, hashes[1:])
-	m.QueuePass(2)
-	expected := len(source.listGroup(int(hashes[0][hashSize-1]) % testGroupCount))
-	if count, _ := m.answerRequests(source); count != expected {
-		t.Errorf("listed %d hashes, expected the %d of one group", count, expected)
+	m.answerRequests(newTestMember(t, memberCount, nil))
+	m.QueueUrgentPass(memberCount)
+	if m.Advance(Rate{}); len(m.sent) != 1 || m.sent[0].member != memberCount {
+		t.Errorf("sent %v, expected one request to member %d", m.sent, memberCount)
 	}
 }
 
 // Two peers advertise a message and never deliver it. Each may delay it by one timeout.
 func TestTwoPeersCannotWithholdMessageAlternately(t *testing.T) {
+	for _, isRelease := range []bool{false, true} {
+		source := newTestMember(t, 4, buildMessages(4, 1))
+		source.isRelease = isRelease
+		checkAlternateWithholding(t, source)
+	}
+}
+
+func checkAlternateWithholding(t *testing.T, source *testMember) {
 	for honest := 2; honest <= 4; honest++ {
 		for orderIndex := range 4 {
 			m := newTestMember(t, 4, nil)
@@ -169,7 +70,7 @@ func TestTwoPeersCannotWithholdMessageAlternately(t *testing.T) {
 				// The honest member's page arrives last.
 				for _, member := range []int{2 + (honest-1)%3, 2 + honest%3, honest} {
 					if request := m.peers[member].request; request != nil {
-						m.deliverPage(member, &wire.Inventory{Id: request.id, Hashes: JoinHashes(buildHashes(1))})
+						m.deliverInventory(member, source.buildInventory(&wire.InventoryRequest{Id: request.id, WantsSummary: true}))
 					}
 				}
 				if recipients := m.listFetchRecipients(); m.now < claimTimeout && len(recipients) != 1 {
@@ -194,26 +95,26 @@ func (m *testMember) listFetchRecipients() (members []int) {
 }
 
 func TestFetchFromBusyPeerKeepsQueuedHashes(t *testing.T) {
-	hashes := buildHashes(3)
+	messages := buildMessages(4, 3)
+	hashes := listHashes(messages)
 	m := newTestMember(t, 4, nil)
 	for index := range hashes {
 		m.FetchFrom(2, hashes[index:index+1])
 		m.FetchFrom(2, hashes[index:index+1])
 	}
-	if _, count := m.answerRequests(newTestMember(t, 4, hashes)); count != len(hashes) || len(m.held) != len(hashes) {
+	if count := m.answerRequests(newTestMember(t, 4, messages)).fetchedCount; count != len(hashes) || len(m.held) != len(hashes) {
 		t.Errorf("holds %d messages after fetching %d, expected %d each", len(m.held), count, len(hashes))
 	}
 }
 
 // A peer can compute the digests that its own last message produces.
 func TestRebuildIsCountedWhenDigestsMatch(t *testing.T) {
-	hashes := buildHashes(320)
-	peer := newTestMember(t, 4, hashes)
-	peer.inventory.update()
-	request := &wire.InventoryRequest{GroupDigests: peer.inventory.joinDigests()}
-	hashCount, isDifferent, err := newTestMember(t, 4, hashes).AnswerInventoryRequest(2, request)
-	if hashCount != len(hashes) || isDifferent || err != nil {
-		t.Errorf("result is %d, %t, %v; expected %d, false, nil", hashCount, isDifferent, err, len(hashes))
+	messages := buildMessages(4, 320)
+	for _, request := range []*wire.InventoryRequest{{GroupDigests: newTestMember(t, 4, messages).inventory.joinDigests()}, {WantsSummary: true}} {
+		workCount, err := newTestMember(t, 4, messages).AnswerInventoryRequest(1, request)
+		if require.NoError(t, err); workCount < len(messages) {
+			t.Errorf("the work for %v is %d, expected at least %d", request, workCount, len(messages))
+		}
 	}
 }
 
@@ -238,7 +139,7 @@ func TestRequestsOfPeerCauseAtMostOneRetry(t *testing.T) {
 	m.sent = nil
 	const requestCount = 10
 	for range requestCount {
-		if _, _, err := m.AnswerInventoryRequest(2, &wire.InventoryRequest{}); err != nil {
+		if _, err := m.AnswerInventoryRequest(2, &wire.InventoryRequest{}); err != nil {
 			t.Fatal(err)
 		}
 		m.Advance(Rate{})

@@ -29,7 +29,7 @@ const (
 // lastingFloods begin before the ceremony and never end. All attackers aim at one victim.
 var lastingFloods = []strategy{
 	newFlood("inventory_request_flood", func(a attack) packet {
-		request := &wire.InventoryRequest{GroupDigests: a.drawBytes(hashSize), NeedsShare: true}
+		request := &wire.InventoryRequest{GroupDigests: a.drawBytes(hashSize), NeedsShare: true, WantsSummary: a.DrawBool(0.5)}
 		return a.buildFrame(&wire.CeremonyFrame{Payload: &wire.CeremonyFrame_InventoryRequest{InventoryRequest: request}})
 	}),
 	newFlood("inventory_flood", func(a attack) packet {
@@ -41,6 +41,10 @@ var lastingFloods = []strategy{
 		for _, dealing := range a.repeatDealings(floodFetchLength) {
 			request.Hashes = append(request.Hashes, dealing.Hash[:]...)
 		}
+		return a.buildFrame(&wire.CeremonyFrame{Payload: &wire.CeremonyFrame_FetchRequest{FetchRequest: request}})
+	}),
+	newFlood("author_fetch_flood", func(a attack) packet {
+		request := &wire.FetchRequest{Id: a.Rand.Uint64(), AuthorSets: a.buildFullAuthorSets()}
 		return a.buildFrame(&wire.CeremonyFrame{Payload: &wire.CeremonyFrame_FetchRequest{FetchRequest: request}})
 	}),
 	newFlood("liveness_check_flood", func(a attack) packet {

@@ -1,6 +1,8 @@
 package ceremonysim
 
 import (
+	"bytes"
+
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
@@ -20,19 +22,52 @@ var withheldFetchReplies = strategy{"withheld_fetch_replies", func(a attack) {
 }}
 
 // falseInventories claims to hold nothing, which ends a catch-up sync at once, or enough messages that do not exist
-// to fill the list of missing ones.
+// to fill the list of missing ones. It does so in a summary, or in a page as if it were an older release.
 var falseInventories = strategy{"false_inventories", func(a attack) {
 	hashes := a.drawBytes(hashSize * transcriptsync.ComputePageLength(a.memberCount) * drawElement(a.Scheduler, 0, 1))
+	isSummary := a.DrawBool(0.5)
+	a.rewriteInventories(func(inventory *wire.Inventory) {
+		inventory.Hashes = hashes
+		inventory.IsSummary = isSummary
+		inventory.AuthorSets = nil
+	})
+}}
+
+// falseSummaries claims every author's message in each group and the first rounds, or keeps the authors and falsifies the
+// digests. The first holds up the fetch of messages that are yet to be signed, and both force the pages of all groups.
+var falseSummaries = strategy{"false_summaries", func(a attack) {
+	claimsAllAuthors := a.DrawBool(0.5)
+	a.rewriteInventories(func(inventory *wire.Inventory) {
+		if claimsAllAuthors {
+			inventory.AuthorSets = a.buildFullAuthorSets()
+		}
+		for _, set := range inventory.GetAuthorSets() {
+			set.Digest = a.drawBytes(8)
+		}
+	})
+}}
+
+func (a attack) rewriteInventories(rewrite func(*wire.Inventory)) {
 	a.frameRewriters = append(a.frameRewriters, func(frame *wire.CeremonyFrame) *wire.CeremonyFrame {
 		if frame.GetInventory() == nil {
 			return frame
 		}
 		a.markReached(a.path)
 		frame = proto.CloneOf(frame)
-		frame.GetInventory().Hashes = hashes
+		rewrite(frame.GetInventory())
 		return frame
 	})
-}}
+}
+
+// buildFullAuthorSets names every member's messages of the first rounds.
+func (a attack) buildFullAuthorSets() (sets []*wire.AuthorSet) {
+	const groupCount, roundCount = 14, 3
+	authors := bytes.Repeat([]byte{0xff}, (a.memberCount+7)/8)
+	for index := range uint32(groupCount * roundCount) {
+		sets = append(sets, &wire.AuthorSet{Group: index / roundCount, Round: index % roundCount, Authors: authors})
+	}
+	return sets
+}
 
 // withheldProposalItems gives each member another dealing, so that every proposal names items that the voters lack. It
 // answers inventory requests only when a proposal appears, and so is the first to advertise those items.
