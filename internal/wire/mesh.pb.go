@@ -310,9 +310,11 @@ type SignedMessage struct {
 	Stage  uint32 `protobuf:"varint,3,opt,name=stage,proto3" json:"stage,omitempty"`
 	Round  uint32 `protobuf:"varint,4,opt,name=round,proto3" json:"round,omitempty"`
 	// 32 bytes, or empty for a kind without a subject.
-	Subject       []byte `protobuf:"bytes,5,opt,name=subject,proto3" json:"subject,omitempty"`
-	Body          []byte `protobuf:"bytes,6,opt,name=body,proto3" json:"body,omitempty"`
-	Signature     []byte `protobuf:"bytes,7,opt,name=signature,proto3" json:"signature,omitempty"`
+	Subject   []byte `protobuf:"bytes,5,opt,name=subject,proto3" json:"subject,omitempty"`
+	Body      []byte `protobuf:"bytes,6,opt,name=body,proto3" json:"body,omitempty"`
+	Signature []byte `protobuf:"bytes,7,opt,name=signature,proto3" json:"signature,omitempty"`
+	// 0 for a whole body. For a dealing of version 3, 1 is the receiver's part and 2 all ciphertexts.
+	BodyForm      uint32 `protobuf:"varint,8,opt,name=body_form,json=bodyForm,proto3" json:"body_form,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -394,6 +396,13 @@ func (x *SignedMessage) GetSignature() []byte {
 		return x.Signature
 	}
 	return nil
+}
+
+func (x *SignedMessage) GetBodyForm() uint32 {
+	if x != nil {
+		return x.BodyForm
+	}
+	return 0
 }
 
 // MessageBatch carries messages of any author.
@@ -888,7 +897,7 @@ const file_mesh_proto_rawDesc = "" +
 	"\rrelay_request\x18\a \x01(\v2\x17.tuvara.v1.RelayRequestH\x00R\frelayRequest\x12A\n" +
 	"\x0edealing_status\x18\f \x01(\v2\x18.tuvara.v1.DealingStatusH\x00R\rdealingStatusB\t\n" +
 	"\apayloadJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
-	"\"\xb3\x01\n" +
+	"\"\xd0\x01\n" +
 	"\rSignedMessage\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x16\n" +
 	"\x06author\x18\x02 \x01(\rR\x06author\x12\x14\n" +
@@ -896,7 +905,8 @@ const file_mesh_proto_rawDesc = "" +
 	"\x05round\x18\x04 \x01(\rR\x05round\x12\x18\n" +
 	"\asubject\x18\x05 \x01(\fR\asubject\x12\x12\n" +
 	"\x04body\x18\x06 \x01(\fR\x04body\x12\x1c\n" +
-	"\tsignature\x18\a \x01(\fR\tsignature\"p\n" +
+	"\tsignature\x18\a \x01(\fR\tsignature\x12\x1b\n" +
+	"\tbody_form\x18\b \x01(\rR\bbodyForm\"p\n" +
 	"\fMessageBatch\x12\x1a\n" +
 	"\bmessages\x18\x01 \x01(\fR\bmessages\x12\x19\n" +
 	"\bfetch_id\x18\x02 \x01(\x04R\afetchId\x12)\n" +

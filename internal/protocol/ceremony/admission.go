@@ -46,6 +46,8 @@ type admission struct {
 	dealings, reports *stageState
 	verifySignature   func(publicKey ed25519.PublicKey, message, signature []byte) bool
 	accept            func(*Message)
+	// wantDealing asks a member for a whole dealing.
+	wantDealing func(holder int, hash chain.Hash)
 
 	// refused is a cache of the messages that are not worth fetching again. The value is the hash of a dealing whose
 	// arrival would change that, or zero.
@@ -114,7 +116,14 @@ func (a *admission) receiveBatch(sender int, batch *wire.MessageBatch) (time.Dur
 }
 
 func (a *admission) receiveMessage(sender int, message *Message, signingBytes []byte) (time.Duration, error) {
-	if a.transcript.byKey[a.transcript.getKey(message)] != nil {
+	if held := a.transcript.byKey[a.transcript.getKey(message)]; held != nil {
+		return 0, a.completeDealing(held, message)
+	}
+	if message.Form != FormWhole && a.isUselessCut(message) {
+		if message.Form == FormRemainder {
+			// Its dealer has signed two dealings, and the sender's is not the one whose part this member holds.
+			a.wantDealing(sender, message.Hash)
+		}
 		return 0, nil
 	}
 	if message.Kind.IsSignedPerSubject() && a.transcript.find(KindDealing, message.Subject) == nil {
@@ -135,7 +144,7 @@ func (a *admission) receiveMessage(sender int, message *Message, signingBytes []
 	if err := a.checkTicket(message); err != nil {
 		return signatureCheckCost, err
 	}
-	if err := a.checkDealingDigest(message); err != nil {
+	if err := a.authenticateBody(message); err != nil {
 		return signatureCheckCost, err
 	}
 	if message.Kind == KindComplaint {
@@ -215,7 +224,7 @@ func (a *admission) checkTicket(message *Message) error {
 // subscriber would charge this member for each.
 func (a *admission) isRelayable(message *Message) bool {
 	if message.Kind != KindRoundChange {
-		return !a.isStoredValue(message)
+		return !a.isStoredValue(message) && a.isWhole(message)
 	}
 	state := a.selectStage(message.Stage).agreement
 	return message.Round <= max(state.GetRound(), state.GetRequestedRound(a.self))+1
@@ -223,7 +232,7 @@ func (a *admission) isRelayable(message *Message) bool {
 
 func (a *admission) checkComplaint(complaint *Message) complaintVerdict {
 	dealing := a.transcript.byKey[complaint.Subject]
-	if a.session.VerifyComplaint(dealing.Author, dealing.Body, complaint.Author, complaint.Body) != nil {
+	if a.session.VerifyComplaint(dealing.Author, a.exportBody(dealing), complaint.Author, complaint.Body) != nil {
 		return verdictFalse
 	}
 	return verdictValid
@@ -287,7 +296,7 @@ func (a *admission) markRefused(sender int, message *Message, missingDealing cha
 
 // isMissing reports whether a sync should fetch a message.
 func (a *admission) isMissing(hash chain.Hash) bool {
-	if a.transcript.findByKey(hash) != nil {
+	if !a.transcript.lacksKey(hash) {
 		return false
 	}
 	dealing, isRefused := a.refused[hash]

@@ -49,6 +49,8 @@ type Config struct {
 	ComplaintWindow time.Duration
 	// JobLimit is the largest number of verification jobs in flight.
 	JobLimit int
+	// Burn is the CPU time that the caller adds to each job.
+	Burn time.Duration
 	// StartedAt is the monotonic time at which this process started or last left standby.
 	StartedAt time.Duration
 	// GetClockOffset returns a connected member's wall clock minus this node's as of now, if it is known. It must not take a
@@ -145,6 +147,7 @@ func New(config Config, records []Record) (*Ceremony, error) {
 	c.outcome = newOutcome(parameters, c.transcript, config.Key.Validator())
 	c.admission = newAdmission(c.dealings, c.reports, config.VerifySignature, c.acceptMessage)
 	c.bodies = c.newExchange()
+	c.admission.wantDealing = func(holder int, hash chain.Hash) { c.bodies.WantHashes(holder, []chain.Hash{hash}) }
 	c.sync = c.newSyncer()
 	c.guard = &signingGuard{
 		parameters: parameters, clock: &c.clock, peers: c.peers, transcript: c.transcript, sync: c.sync, outcome: c.outcome,
@@ -314,12 +317,16 @@ func (c *Ceremony) adopt(message *Message) {
 
 // insert adds an authenticated message that the transcript lacks, and passes it to the parts that depend on it.
 func (c *Ceremony) insert(message *Message) {
+	if message.Form == FormPart {
+		c.insertPart(message)
+		return
+	}
 	c.transcript.add(message)
 	c.outcome.addParticipant(message)
 	c.dealings.observeMessage(message)
 	c.reports.observeMessage(message)
 	if message.Kind == KindDealing {
-		c.verification.offerDealing(c.transcript.listByAuthor(KindDealing, message.Author))
+		c.verification.offerDealing(message)
 		c.bodies.AddDealing(message.Author)
 	}
 	if message.verdict == verdictValid {

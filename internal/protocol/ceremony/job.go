@@ -16,32 +16,13 @@ type VerifyJob struct {
 	Dealer      int
 	DealingHash chain.Hash
 
-	// dealings starts with the job's own. The others are checked in advance.
-	dealings []jobDealing
+	// dealings starts with the job's own. The others are checked in advance. They are copies, because the ceremony replaces a Body.
+	dealings []Message
 	// knownVerdict is set if an earlier job has checked this dealing.
 	knownVerdict *dkg.Verdict
 	session      *dkg.Session
 	recipient    int
 	secret       *dkg.EncryptionSecret
-}
-
-// jobDealing copies what a job reads of a Message, whose Body the ceremony replaces when it stores evidence.
-type jobDealing struct {
-	dealer int
-	hash   chain.Hash
-	body   []byte
-}
-
-func newJobDealing(dealing *Message) jobDealing {
-	return jobDealing{dealing.Author, dealing.Hash, dealing.Body}
-}
-
-func (d jobDealing) parsePart(session *dkg.Session, recipient int) (*dkg.Part, error) {
-	dealing, err := session.ParseDealing(d.dealer, d.body)
-	if err != nil {
-		return nil, err
-	}
-	return dealing.ExtractPart(recipient), nil
 }
 
 // VerifyResult is the outcome of a VerifyJob. The caller sets BurnCPU and CheckTime.
@@ -72,7 +53,7 @@ func (j VerifyJob) Run() VerifyResult {
 	if len(verdicts) > 1 {
 		result.batch = &batchResult{advanceVerdicts: map[chain.Hash]*dkg.Verdict{}, subtotal: subtotal}
 		for index := 1; index < len(verdicts); index++ {
-			result.batch.advanceVerdicts[j.dealings[index].hash] = &verdicts[index]
+			result.batch.advanceVerdicts[j.dealings[index].Hash] = &verdicts[index]
 		}
 	}
 	return result
@@ -84,10 +65,10 @@ func (j VerifyJob) checkDealings() ([]dkg.Verdict, *dkg.Subtotal) {
 	}
 	parts := make([]*dkg.Part, len(j.dealings))
 	for index, checked := range j.dealings {
-		part, err := checked.parsePart(j.session, j.recipient)
+		part, err := parsePart(j.session, &checked, j.recipient)
 		if err != nil {
 			// Only versions 1 and 2 admit a dealing of a wrong size, and their jobs have one dealing.
-			_, complaint := j.session.VerifyDealing(checked.dealer, checked.body, j.recipient, j.secret)
+			_, complaint := j.session.VerifyDealing(checked.Author, checked.Body, j.recipient, j.secret)
 			return []dkg.Verdict{{Complaint: complaint}}, nil
 		}
 		parts[index] = part

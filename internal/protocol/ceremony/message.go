@@ -65,7 +65,7 @@ var kindsByStep = [...]Kind{
 	agreement.StepPrecommit: KindPrecommit, agreement.StepRoundChange: KindRoundChange,
 }
 
-// Message is one signed statement of a member. It is immutable once it is signed or decoded.
+// Message is one signed statement of a member. It is immutable once it is signed or admitted, except that a dealing can become whole.
 type Message struct {
 	Kind      Kind
 	Author    int
@@ -73,6 +73,7 @@ type Message struct {
 	Round     uint32
 	Subject   chain.Hash
 	Body      []byte
+	Form      BodyForm
 	Signature chain.Signature
 	// Hash is the SHA-256 of the signed bytes. It excludes Signature, so a statement signed twice is one message.
 	// Sign sets it; DecodeBatch does not.
@@ -114,7 +115,7 @@ func (m *Message) toStatement() (agreement.Statement, bool) {
 func (m *Message) toWire() *wire.SignedMessage {
 	encoded := &wire.SignedMessage{
 		Kind: uint32(m.Kind), Author: uint32(m.Author), Stage: uint32(m.Stage), Round: m.Round,
-		Body: m.Body, Signature: m.Signature[:],
+		Body: m.Body, BodyForm: uint32(m.Form), Signature: m.Signature[:],
 	}
 	if m.Subject != (chain.Hash{}) {
 		encoded.Subject = m.Subject[:]
@@ -125,7 +126,7 @@ func (m *Message) toWire() *wire.SignedMessage {
 func decodeMessage(encoded *wire.SignedMessage) (*Message, error) {
 	message := &Message{
 		Kind: Kind(encoded.GetKind()), Author: int(encoded.GetAuthor()), Stage: Stage(encoded.GetStage()),
-		Round: encoded.GetRound(), Body: encoded.GetBody(),
+		Round: encoded.GetRound(), Body: encoded.GetBody(), Form: BodyForm(encoded.GetBodyForm()),
 	}
 	if size := len(encoded.GetSubject()); size != 0 && size != hashSize {
 		return nil, fmt.Errorf("message subject has %d bytes, expected 0 or %d", size, hashSize)

@@ -120,7 +120,7 @@ func (o *outcome) aggregateQualified(subtotals []*dkg.Subtotal) (*dkg.Polynomial
 	parts := make([]*dkg.Part, len(o.qualifiedDealings))
 	for index, dealing := range o.qualifiedDealings {
 		var err error
-		if parts[index], err = newJobDealing(dealing).parsePart(o.session, o.self); err != nil {
+		if parts[index], err = parsePart(o.session, dealing, o.self); err != nil {
 			return nil, err
 		}
 	}
@@ -238,7 +238,7 @@ func (o *outcome) recoverShares(dealing *Message) ([]dkg.Share, error) {
 	if state.shares != nil || !state.holders.CanSign() {
 		return state.shares, nil
 	}
-	part, err := newJobDealing(dealing).parsePart(o.session, o.self)
+	part, err := parsePart(o.session, dealing, o.self)
 	if err != nil {
 		return nil, err
 	}

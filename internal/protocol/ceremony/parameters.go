@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/dkg"
@@ -34,6 +35,8 @@ type parameters struct {
 	minEntryCounts map[Stage]int
 	// maxFaultyCount is the size of the largest set of members that may be faulty.
 	maxFaultyCount int
+	// acceptsParts means that this member may fetch its part of a dealing before the rest.
+	acceptsParts bool
 }
 
 func newParameters(config Config) (*parameters, error) {
@@ -48,6 +51,7 @@ func newParameters(config Config) (*parameters, error) {
 		p.minEntryCounts[stage] = countFewestMembers(p.committee, p.getRequiredEntryWeight(stage))
 	}
 	p.maxFaultyCount = agreement.CountMaxFaulty(p.committee)
+	p.acceptsParts = p.hasDealingDigests() && config.Burn < maxBurnWithParts*time.Duration(max(1, config.JobLimit))
 	var err error
 	p.session, err = NewSession(announcement, p.id)
 	return p, err
@@ -165,6 +169,9 @@ func (p *parameters) validateFormat(message *Message) error {
 }
 
 func (p *parameters) isValidBody(message *Message) bool {
+	if message.Form != FormWhole {
+		return p.isValidCutBody(message)
+	}
 	size := len(message.Body)
 	switch message.Kind {
 	case KindDealing:
@@ -196,25 +203,16 @@ func (p *parameters) hasDealingDigests() bool {
 	return p.announcement.ProtocolVersion >= chain.ProtocolVersion3
 }
 
-// checkDealingDigest refuses a body that the dealer's signature does not cover. A complaint about it would open this member's
-// shares of an honest dealing.
-func (p *parameters) checkDealingDigest(message *Message) error {
-	if message.Kind == KindDealing && message.Subject != p.computeDealingSubject(message.Author, message.Body) {
-		return fmt.Errorf("dealing of member %d has a body that does not match its subject %s", message.Author, message.Subject)
-	}
-	return nil
-}
-
 // computeDealingSubject returns the subject of a dealing whose body has passed validateFormat or comes from Session.Deal.
 func (p *parameters) computeDealingSubject(dealer int, body []byte) chain.Hash {
 	if !p.hasDealingDigests() {
 		return chain.Hash{}
 	}
-	dealing, err := p.session.ParseDealing(dealer, body)
+	digest, err := p.session.ComputeDigest(dealer, body)
 	if err != nil {
 		panic(fmt.Errorf("parse a dealing of the right size: %w", err))
 	}
-	return chain.Hash(dealing.Digest())
+	return chain.Hash(digest)
 }
 
 // isLeaderless reports whether a proposal or vote belongs to a leaderless round.

@@ -193,7 +193,8 @@ func (c *Ceremony) restoreResults(results []VerifyResult, messages []storedMessa
 	}
 }
 
-// restoreMessages starts each kind with the messages of the stored evidence, so that the limits keep those.
+// restoreMessages starts each kind with the messages of the stored evidence, so that the limits keep those. A whole
+// dealing precedes its part.
 func (c *Ceremony) restoreMessages(messages []storedMessage) {
 	priorities := map[chain.Hash]int{}
 	for _, stored := range messages {
@@ -202,7 +203,7 @@ func (c *Ceremony) restoreMessages(messages []storedMessage) {
 		}
 	}
 	slices.SortFunc(messages, func(a, b storedMessage) int {
-		return cmp.Or(cmp.Compare(a.Kind, b.Kind), priorities[b.Hash]-priorities[a.Hash], compareMessages(a.Message, b.Message))
+		return cmp.Or(cmp.Compare(a.Kind, b.Kind), priorities[b.Hash]-priorities[a.Hash], compareMessages(a.Message, b.Message), cmp.Compare(a.Form, b.Form))
 	})
 	var lastAdopted chain.Hash
 	for _, stored := range messages {
@@ -238,7 +239,7 @@ func (p *parameters) decodeStoredMessage(data []byte) (*Message, error) {
 	if err := p.validateFormat(message); err != nil {
 		return nil, err
 	}
-	if err := p.checkDealingDigest(message); err != nil {
+	if err := p.authenticateBody(message); err != nil {
 		return nil, err
 	}
 	message.Hash = sha256.Sum256(p.buildSigningBytes(message))

@@ -50,6 +50,8 @@ type transcript struct {
 	byTopic map[topic][]*Message
 	// byGroup is sorted by compareMessages.
 	byGroup map[messageGroup][]*Message
+	// partAuthors holds the dealers of which this member has admitted a part. Until it is whole, only byKey has it.
+	partAuthors map[int]bool
 	// voteWeights holds the weight of byTopic for the kinds without a body, of which an author has one message per topic.
 	voteWeights map[topic]committee.Weight
 	// proofs maps the hash of a faulty dealing to one valid complaint against it.
@@ -71,6 +73,7 @@ func newTranscript(parameters *parameters) *transcript {
 		parameters:  parameters,
 		proofsByKey: map[chain.Hash]*Message{},
 		provers:     map[int]bool{},
+		partAuthors: map[int]bool{},
 		byKey:       map[chain.Hash]*Message{},
 		bySlot:      map[slot][]*Message{},
 		byTopic:     map[topic][]*Message{},
@@ -147,7 +150,7 @@ func computeConflictKey(dealing chain.Hash) chain.Hash {
 
 // findByKey returns the message that answers a fetch, or nil.
 func (t *transcript) findByKey(key chain.Hash) *Message {
-	if message := t.byKey[key]; message != nil {
+	if message := t.byKey[key]; message != nil && t.isWhole(message) {
 		return message
 	}
 	return t.proofsByKey[key]

@@ -119,5 +119,5 @@ func (t *valueTable) listMissingKeys(hash chain.Hash) []chain.Hash {
 	for _, entry := range keys {
 		keys = append(keys, t.rules.listEntryProofs(entry)...)
 	}
-	return slices.DeleteFunc(keys, func(key chain.Hash) bool { return t.transcript.findByKey(key) != nil })
+	return slices.DeleteFunc(keys, func(key chain.Hash) bool { return !t.transcript.lacksKey(key) })
 }

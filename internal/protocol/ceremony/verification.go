@@ -35,6 +35,7 @@ type verification struct {
 	*parameters
 	secret   *dkg.EncryptionSecret
 	jobLimit int
+	burn     time.Duration
 
 	results  map[chain.Hash]VerifyResult
 	inFlight []*Message
@@ -42,8 +43,6 @@ type verification struct {
 	isEnabled bool
 	// awaitsDealings is true until this member is ready to vote on the dealings.
 	awaitsDealings bool
-	// hasShortBurn describes the latest result.
-	hasShortBurn bool
 	// queue holds the dealings without a job. Those after sealedCount arrived since the last result, and ascend by dealer.
 	// So a late dealing cannot overtake the others, and its dealer's second one has time to turn up.
 	queue       []*Message
@@ -51,6 +50,8 @@ type verification struct {
 	// contested holds the dealings that left the queue because their dealer has signed another. They are burned last.
 	contested   []*Message
 	dealerCount int
+	// offered holds, by dealer and in the order of their arrival, the dealings that may start before the decision.
+	offered map[int][]*Message
 	// startedDealers holds the dealers with a result or a job.
 	startedDealers map[int]bool
 	// agreed is nil before the first decision. agreedResultCount of its dealings have a result.
@@ -67,8 +68,9 @@ type verification struct {
 
 func newVerification(parameters *parameters, config Config) *verification {
 	v := &verification{
-		parameters: parameters, secret: config.Key.EncryptionSecret(), jobLimit: max(1, config.JobLimit), runCheck: config.RunCheck,
-		results: map[chain.Hash]VerifyResult{}, startedDealers: map[int]bool{}, advanceVerdicts: map[chain.Hash]*dkg.Verdict{},
+		parameters: parameters, secret: config.Key.EncryptionSecret(), jobLimit: max(1, config.JobLimit), burn: config.Burn, runCheck: config.RunCheck,
+		results: map[chain.Hash]VerifyResult{}, offered: map[int][]*Message{}, startedDealers: map[int]bool{},
+		advanceVerdicts: map[chain.Hash]*dkg.Verdict{},
 	}
 	if v.runCheck == nil {
 		v.runCheck = VerifyJob.Run
@@ -76,12 +78,15 @@ func newVerification(parameters *parameters, config Config) *verification {
 	return v
 }
 
-// offerDealing takes a dealer's dealings, in the order of their arrival, whenever one is added.
-func (v *verification) offerDealing(dealings []*Message) {
-	first := dealings[0]
-	if !v.dealers.isPrimary(first.Author) {
+// offerDealing takes each dealing that is added to the transcript, as a part and again when it is whole.
+func (v *verification) offerDealing(dealing *Message) {
+	dealings := v.offered[dealing.Author]
+	if !v.dealers.isPrimary(dealing.Author) || slices.Contains(dealings, dealing) {
 		return
 	}
+	dealings = append(dealings, dealing)
+	v.offered[dealing.Author] = dealings
+	first := dealings[0]
 	if len(dealings) == 1 {
 		v.dealerCount++
 	}
@@ -144,7 +149,7 @@ func (v *verification) hasLongBacklog() bool {
 // isAwaitingBatch reports whether the next job would check too few dealings, and more are coming.
 func (v *verification) isAwaitingBatch() bool {
 	batchSize := min(awaitedBatchSize, v.memberCount/3)
-	if !v.hasShortBurn || !v.awaitsDealings || !v.hasDealingDigests() || batchSize <= minAdvanceCount {
+	if v.burn >= shortBurn || !v.awaitsDealings || !v.hasDealingDigests() || batchSize <= minAdvanceCount {
 		return false
 	}
 	return len(v.queue) > 0 && len(v.queue) < batchSize+v.jobLimit && v.advanceVerdicts[v.queue[0].Hash] == nil
@@ -177,25 +182,25 @@ func (v *verification) startJobs() (jobs []VerifyJob) {
 func (v *verification) buildJob(dealing *Message) VerifyJob {
 	return VerifyJob{
 		Dealer: dealing.Author, DealingHash: dealing.Hash,
-		dealings: []jobDealing{newJobDealing(dealing)}, knownVerdict: v.advanceVerdicts[dealing.Hash],
+		dealings: []Message{*dealing}, knownVerdict: v.advanceVerdicts[dealing.Hash],
 		session: v.session, recipient: v.self, secret: v.secret,
 	}
 }
 
 // takeAdvanceDealings selects from the end of the queue, whose jobs start only after the verdicts have arrived. It leaves
 // the other workers their fraction of the queue.
-func (v *verification) takeAdvanceDealings() (dealings []jobDealing) {
+func (v *verification) takeAdvanceDealings() (dealings []Message) {
 	limit := min(max(len(v.queue)/v.jobLimit, minAdvanceCount), maxAdvanceCount)
 	for index := len(v.queue) - 1; index >= v.jobLimit-1 && len(dealings) < limit; index-- {
 		if _, isTaken := v.advanceVerdicts[v.queue[index].Hash]; !isTaken {
-			dealings = append(dealings, newJobDealing(v.queue[index]))
+			dealings = append(dealings, *v.queue[index])
 		}
 	}
 	if len(dealings) < minAdvanceCount {
 		return nil
 	}
 	for _, dealing := range dealings {
-		v.advanceVerdicts[dealing.hash] = nil
+		v.advanceVerdicts[dealing.Hash] = nil
 	}
 	return dealings
 }
@@ -230,7 +235,6 @@ func (v *verification) finishJob(result VerifyResult) bool {
 		result.batch = nil // It refers to the dealings' bodies.
 	}
 	v.addResult(result)
-	v.hasShortBurn = result.BurnCPU < shortBurn
 	v.sealedCount = len(v.queue)
 	return true
 }

@@ -239,31 +239,34 @@ func TestDealingsThatAreCheckedInAdvanceGetTheirOwnJobAndVerdict(t *testing.T) {
 	}
 }
 
+// startLargeCeremony returns the body of the member's own dealing, and the jobs that it has started.
+func startLargeCeremony(t *testing.T, burn time.Duration) (f *fixture, body []byte, jobs []VerifyJob) {
+	f = newVersionedFixture(t, 102, chain.ProtocolVersion3)
+	f.config.JobLimit = 1
+	f.config.Burn = burn
+	clear(f.records)
+	f.restart(testStart.Add(-time.Second))
+	jobs = f.HandleTimer(toInstant(testStart)).Jobs
+	return f, f.transcript.listByAuthor(KindDealing, f.self)[0].Body, jobs
+}
+
 func TestOnlyShortBurnsWaitForBatch(t *testing.T) {
-	const memberCount, batchSize = 102, 34
-	for burn, firstJobAfter := range map[time.Duration]int{0: batchSize + 1, shortBurn: 1} {
-		f := newVersionedFixture(t, memberCount, chain.ProtocolVersion3)
-		f.verification.jobLimit = 1
-		own := f.transcript.listByAuthor(KindDealing, f.self)[0]
-		f.HandleResult(f.clock.Instant, VerifyResult{Dealer: f.self, DealingHash: own.Hash, BurnCPU: burn})
-		var jobs []VerifyJob
-		count := 0
+	for burn, expectedCount := range map[time.Duration]int{0: 102/3 + 1, shortBurn: 1} {
+		f, body, jobs := startLargeCeremony(t, burn)
+		count := 1
 		for ; len(jobs) == 0; count++ {
-			jobs = f.deliverMessages(f.signAs(2+count, Message{Kind: KindDealing, Body: own.Body})).Jobs
+			jobs = f.deliverMessages(f.signAs(count+1, Message{Kind: KindDealing, Body: body})).Jobs
 		}
-		if count != firstJobAfter || len(jobs[0].dealings) != count {
-			t.Errorf("with a burn of %v, a job checks %d of %d dealings, expected all of %d", burn, len(jobs[0].dealings), count, firstJobAfter)
+		if count != expectedCount || len(jobs[0].dealings) != count {
+			t.Errorf("with a burn of %v, a job checks %d of %d dealings, expected all of %d", burn, len(jobs[0].dealings), count, expectedCount)
 		}
 	}
 }
 
 func TestReadyMemberChecksIncompleteBatch(t *testing.T) {
-	f := newVersionedFixture(t, 102, chain.ProtocolVersion3)
-	own := f.transcript.listByAuthor(KindDealing, f.self)[0]
-	f.verification.jobLimit = 1
-	jobs := []VerifyJob{f.verification.buildJob(own)}
+	f, body, jobs := startLargeCeremony(t, 0)
 	for dealer := 2; dealer <= f.memberCount; dealer++ {
-		jobs = append(jobs, f.deliverMessages(f.signAs(dealer, Message{Kind: KindDealing, Body: own.Body})).Jobs...)
+		jobs = append(jobs, f.deliverMessages(f.signAs(dealer, Message{Kind: KindDealing, Body: body})).Jobs...)
 		for ; len(jobs) > 0; jobs = jobs[1:] {
 			jobs = append(jobs, f.HandleResult(f.clock.Instant, jobs[0].Run()).Jobs...)
 		}

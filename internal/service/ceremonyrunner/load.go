@@ -55,6 +55,7 @@ func (r *Runtime) Load(announcement *chain.Announcement, isArchived bool) (*Runn
 		ComplaintWindow: r.config.Network.ComplaintWindow,
 		// Only the last jobs wait for a worker that this ceremony holds, so the others are chosen with the newest information.
 		JobLimit:       r.config.Verifier.Workers(),
+		Burn:           r.config.Verifier.Burn(),
 		StartedAt:      runner.startedAt,
 		GetClockOffset: func(member int) (time.Duration, bool) { return r.config.GetClockOffset(runner.getMemberID(member)) },
 		IsBacklogged:   runner.isBacklogged,
