@@ -2,6 +2,7 @@
 package wire
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -26,8 +27,11 @@ func Marshal(message proto.Message) []byte {
 	return data
 }
 
+// A field shares the memory of its message if it has at least minSharedSize bytes, and the other fields have fewer.
+const minSharedSize = 1 << 10
+
 // Unmarshal decodes untrusted data into message and discards unknown fields. Its time and its allocations are
-// proportional to len(data).
+// proportional to len(data). A bytes field that makes up nearly all of data shares its memory.
 //
 // [proto.Unmarshal] alone has neither property: it copies a packed list for each of its chunks, and allocates a struct
 // for each two-byte empty message. So Unmarshal first rejects what no encoder produces: a second occurrence of a
@@ -37,12 +41,42 @@ func Unmarshal(data []byte, message proto.Message) error {
 	scan := scanner{itemLimit: baseItemLimit + len(data)/bytesPerItem}
 	err := scan.checkMessage(data, descriptor)
 	if err == nil {
-		err = proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(data, message)
+		err = decodeMessage(data, message.ProtoReflect())
 	}
 	if err != nil {
 		return fmt.Errorf("decode %s of %d bytes: %w", descriptor.Name(), len(data), err)
 	}
 	return nil
+}
+
+// decodeMessage takes data that the scanner has accepted. It avoids a copy of a dealing for each level of its frame.
+func decodeMessage(data []byte, message protoreflect.Message) error {
+	options := proto.UnmarshalOptions{DiscardUnknown: true}
+	for offset := 0; offset < min(minSharedSize, len(data)-minSharedSize); {
+		number, wireType, length := protowire.ConsumeField(data[offset:])
+		before, encoded, after := data[:offset], data[offset:offset+length], data[offset+length:]
+		offset += length
+		field := message.Descriptor().Fields().ByNumber(number)
+		if length < minSharedSize || len(data)-length >= minSharedSize || field == nil || field.IsList() || wireType != protowire.BytesType {
+			continue
+		}
+		err := options.Unmarshal(slices.Concat(before, after), message.Interface())
+		switch field.Kind() {
+		case protoreflect.BytesKind:
+			message.Set(field, protoreflect.ValueOfBytes(slices.Clip(getContent(encoded))))
+			return err
+		case protoreflect.MessageKind:
+			return cmp.Or(err, decodeMessage(getContent(encoded), message.Mutable(field).Message()))
+		}
+	}
+	return options.Unmarshal(data, message.Interface())
+}
+
+// getContent returns the value of the length-delimited field at the start of data.
+func getContent(data []byte) []byte {
+	_, _, tagLength := protowire.ConsumeTag(data)
+	content, _ := protowire.ConsumeBytes(data[tagLength:])
+	return content
 }
 
 // scanner checks the structure of a payload. No schema is recursive, so the schema bounds its depth.
@@ -67,9 +101,7 @@ func (s *scanner) checkMessage(data []byte, descriptor protoreflect.MessageDescr
 			seen = append(seen, unique)
 		}
 		if field != nil && field.Message() != nil && wireType == protowire.BytesType {
-			_, _, tagLength := protowire.ConsumeTag(data)
-			content, _ := protowire.ConsumeBytes(data[tagLength:])
-			if err := s.checkMessage(content, field.Message()); err != nil {
+			if err := s.checkMessage(getContent(data), field.Message()); err != nil {
 				return err
 			}
 		}

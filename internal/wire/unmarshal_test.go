@@ -56,3 +56,23 @@ func TestUnmarshalIgnoresUnknownFields(t *testing.T) {
 		t.Errorf("decoded %v, expected %v", &decoded, expected)
 	}
 }
+
+func TestFieldThatFillsItsFrameSharesItsMemory(t *testing.T) {
+	body := bytes.Repeat([]byte{7}, 4*minSharedSize)
+	for name, test := range map[string]struct {
+		ceremonyID []byte
+		isShared   bool
+	}{"alone": {make([]byte, 32), true}, "beside another large field": {body, false}} {
+		expected := &MeshFrame{Payload: &MeshFrame_Ceremony{Ceremony: &CeremonyFrame{
+			CeremonyId: test.ceremonyID, Payload: &CeremonyFrame_Batch{Batch: &MessageBatch{Messages: body, FetchId: 5}},
+		}}}
+		data, decoded := Marshal(expected), &MeshFrame{}
+		if err := Unmarshal(data, decoded); err != nil || !proto.Equal(decoded, expected) {
+			t.Fatalf("%s: the decoded frame differs, with error %v", name, err)
+		}
+		clear(data)
+		if isShared := decoded.GetCeremony().GetBatch().GetMessages()[0] == 0; isShared != test.isShared {
+			t.Errorf("%s: sharing is %t, expected %t", name, isShared, test.isShared)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package ceremony
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/binary"
@@ -166,6 +167,10 @@ func DecodeBatch(batch *wire.MessageBatch) ([]*Message, error) {
 		message, err := decodeMessage(&encoded)
 		if err != nil {
 			return nil, err
+		}
+		if size < len(batch.GetMessages()) {
+			// A body that shared the frame's memory would keep the other messages from being collected.
+			message.Body = bytes.Clone(message.Body)
 		}
 		messages, remaining = append(messages, message), remaining[size:]
 	}

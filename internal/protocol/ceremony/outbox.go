@@ -13,10 +13,8 @@ const maxBatchBodySize = dissemination.MaxBatchSize
 
 // outbox collects the effects of the current event.
 type outbox struct {
-	// recordSequence is the last number of appendSequence.
-	recordSequence uint32
-	ceremonyID     chain.Hash
-	output         Output
+	ceremonyID chain.Hash
+	output     Output
 	// signedMessages leave in one frame to each member.
 	signedMessages []*Message
 }

@@ -1,7 +1,6 @@
 package ceremony
 
 import (
-	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
@@ -26,6 +25,9 @@ const (
 	// ProgressKey holds the summary of a member without a certificate, which changes with every verification. It is stored with
 	// the transcript, so that a vote needs one sync, but an archived ceremony needs it too.
 	ProgressKey = ResultPrefix + "p"
+	// DealingPrefix is followed by a dealing's hash and its record without the body. The value is
+	// the body, which is therefore stored without a copy, and need not be read with the rest.
+	DealingPrefix = messagePrefix + "d"
 
 	messagePrefix      = TranscriptPrefix + "m"
 	verificationPrefix = TranscriptPrefix + "v"
@@ -84,33 +86,19 @@ func (o *outbox) storeRecord(key string, value []byte) {
 	o.output.Records = append(o.output.Records, Record{Key: key, Value: value})
 }
 
-// appendSequence orders keys by arrival, so that a commit adds pages instead of rewriting those of earlier records. The
-// sequence restarts with the process, so each key also needs a hash.
-func (o *outbox) appendSequence(key []byte) []byte {
-	o.recordSequence++
-	return binary.BigEndian.AppendUint32(key, o.recordSequence)
-}
-
-// storeMessage groups keys by kind and stage, so that a commit of votes does not rewrite the pages of dealings. A
-// round change replaces its author's previous one.
+// storeMessage lets a round change replace its author's previous one.
 func (o *outbox) storeMessage(prefix string, message *Message) {
-	key := []byte{byte(message.Kind), byte(message.Stage)}
-	if prefix == messagePrefix && message.Kind != KindRoundChange {
-		key = o.appendSequence(key)
-	} else {
-		key = binary.BigEndian.AppendUint16(key, uint16(message.Author))
+	stored := &wire.StoredMessage{Message: message.toWire(), Verdict: uint32(message.verdict)}
+	if prefix == messagePrefix && message.Kind == KindDealing && len(message.Body) > 0 {
+		stored.Message.Body = nil
+		o.storeRecord(DealingPrefix+string(message.Hash[:])+string(wire.Marshal(stored)), message.Body)
+		return
 	}
+	key := binary.BigEndian.AppendUint16(append([]byte(prefix), byte(message.Kind), byte(message.Stage)), uint16(message.Author))
 	if message.Kind != KindRoundChange {
 		key = append(key, message.Hash[:]...)
 	}
-	stored := &wire.StoredMessage{Message: message.toWire(), Verdict: uint32(message.verdict)}
-	value := wire.Marshal(stored)
-	o.storeRecord(prefix+string(key), value)
-	if size := len(message.Body); size > 0 {
-		// The message shares the record's memory, so the dealings that wait for a commit are not held twice.
-		start := bytes.Index(value, message.Body)
-		message.Body = value[start : start+size : start+size]
-	}
+	o.storeRecord(string(key), wire.Marshal(stored))
 }
 
 // EncodeSummary returns the current summary record. It has no side effect.
@@ -119,8 +107,7 @@ func (c *Ceremony) EncodeSummary() Record {
 }
 
 func (o *outbox) storeResult(result VerifyResult) {
-	key := append(o.appendSequence([]byte(verificationPrefix)), result.DealingHash[:]...)
-	o.storeRecord(string(key), wire.Marshal(&wire.StoredVerification{
+	o.storeRecord(verificationPrefix+string(result.DealingHash[:]), wire.Marshal(&wire.StoredVerification{
 		Dealer: uint32(result.Dealer), DealingHash: result.DealingHash[:], Share: joinShares(result.Shares), Complaint: result.Complaint,
 	}))
 }
@@ -153,7 +140,7 @@ func (c *Ceremony) restore(records []Record) error {
 		switch {
 		case strings.HasPrefix(record.Key, messagePrefix), strings.HasPrefix(record.Key, evidencePrefix):
 			var message *Message
-			message, err = c.parameters.decodeStoredMessage(record.Value)
+			message, err = c.parameters.decodeStoredMessage(record)
 			messages = append(messages, storedMessage{message, record.Key})
 		case strings.HasPrefix(record.Key, verificationPrefix):
 			var result VerifyResult
@@ -227,7 +214,12 @@ func (c *Ceremony) restoreMessages(messages []storedMessage) {
 	}
 }
 
-func (p *parameters) decodeStoredMessage(data []byte) (*Message, error) {
+func (p *parameters) decodeStoredMessage(record Record) (*Message, error) {
+	data := record.Value
+	dealingKey, hasSeparateBody := strings.CutPrefix(record.Key, DealingPrefix)
+	if hasSeparateBody {
+		data = []byte(dealingKey[min(len(dealingKey), hashSize):])
+	}
 	var stored wire.StoredMessage
 	if err := proto.Unmarshal(data, &stored); err != nil {
 		return nil, err
@@ -236,13 +228,20 @@ func (p *parameters) decodeStoredMessage(data []byte) (*Message, error) {
 	if err != nil {
 		return nil, err
 	}
+	if hasSeparateBody {
+		message.Body = record.Value
+	}
 	if err := p.validateFormat(message); err != nil {
 		return nil, err
 	}
 	if err := p.authenticateBody(message); err != nil {
 		return nil, err
 	}
-	message.Hash = sha256.Sum256(p.buildSigningBytes(message))
+	if hasSeparateBody {
+		copy(message.Hash[:], dealingKey)
+	} else {
+		message.Hash = sha256.Sum256(p.buildSigningBytes(message))
+	}
 	message.verdict = complaintVerdict(stored.GetVerdict())
 	return message, nil
 }

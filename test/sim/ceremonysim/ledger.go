@@ -145,7 +145,12 @@ func (c *committee) decodeRecord(record store.Record) *ceremony.Message {
 
 func decodeStoredMessage(record store.Record) *wire.StoredMessage {
 	var stored wire.StoredMessage
-	return mustSucceed(&stored, proto.Unmarshal(record.Value, &stored))
+	dealingKey, hasSeparateBody := bytes.CutPrefix(record.Key[ceremonyrunner.EpochKeySize:], []byte(ceremony.DealingPrefix))
+	if !hasSeparateBody {
+		return mustSucceed(&stored, proto.Unmarshal(record.Value, &stored))
+	}
+	mustSucceed(&stored, proto.Unmarshal(dealingKey[hashSize:], &stored)).Message.Body = record.Value
+	return &stored
 }
 
 // encodeRecord returns the stored form of a dealing.
@@ -157,7 +162,7 @@ func encodeRecord(dealing *ceremony.Message) ceremony.Record {
 
 func containsMessage(records []store.Record, message *ceremony.Message) bool {
 	for _, record := range slices.Backward(records) {
-		if bytes.Contains(record.Value, message.Signature[:]) {
+		if bytes.Contains(record.Key, message.Signature[:]) || bytes.Contains(record.Value, message.Signature[:]) {
 			return true
 		}
 	}
