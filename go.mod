@@ -7,6 +7,7 @@ go 1.25.7
 toolchain go1.27.3
 
 require (
+	filippo.io/edwards25519 v1.2.0
 	github.com/alecthomas/kong v1.17.0
 	github.com/consensys/gnark-crypto v0.21.0
 	github.com/getkin/kin-openapi v0.153.0

@@ -65,9 +65,6 @@ type receivedMessage struct {
 }
 
 func newAdmission(dealings, reports *stageState, verifySignature func(ed25519.PublicKey, []byte, []byte) bool, accept func(*Message)) *admission {
-	if verifySignature == nil {
-		verifySignature = ed25519.Verify
-	}
 	return &admission{
 		parameters: dealings.parameters, transcript: dealings.transcript, dealings: dealings, reports: reports,
 		verifySignature: verifySignature, accept: accept, refused: map[chain.Hash]chain.Hash{}, refusalCounts: map[int]int{},

@@ -67,7 +67,7 @@ type Config struct {
 	// need not include the transcript. The ceremony reports its result and adopts certificates, but never signs,
 	// verifies or sends.
 	IsArchived bool
-	// VerifySignature defaults to ed25519.Verify. A simulation of many members passes a memoized version.
+	// VerifySignature defaults to a check with the verdicts of ed25519.Verify. A simulation of many members passes a memoized version.
 	VerifySignature func(publicKey ed25519.PublicKey, message, signature []byte) bool
 	// RunCheck defaults to VerifyJob.Run, and can be memoized likewise.
 	RunCheck func(VerifyJob) VerifyResult
@@ -122,6 +122,7 @@ type Ceremony struct {
 	verification      *verification
 	outcome           *outcome
 	outbox            outbox
+	signatures        signatureChecker
 
 	isShareDeferred bool
 	isRetired       bool
@@ -145,7 +146,11 @@ func New(config Config, records []Record) (*Ceremony, error) {
 	c.dealings = newStageState(StageDealings, dealingRules{c.transcript, c.verification, c.availability}, config.DealingWindow, c.transcript, c.peers, lottery)
 	c.reports = newStageState(StageReports, selectReportRules(c.dealings), config.ComplaintWindow, c.transcript, c.peers, lottery)
 	c.outcome = newOutcome(parameters, c.transcript, config.Key.Validator())
-	c.admission = newAdmission(c.dealings, c.reports, config.VerifySignature, c.acceptMessage)
+	verifySignature := config.VerifySignature
+	if verifySignature == nil {
+		verifySignature = c.signatures.verifySignature
+	}
+	c.admission = newAdmission(c.dealings, c.reports, verifySignature, c.acceptMessage)
 	c.bodies = c.newExchange()
 	c.admission.wantDealing = func(holder int, hash chain.Hash) { c.bodies.WantHashes(holder, []chain.Hash{hash}) }
 	c.sync = c.newSyncer()
@@ -342,6 +347,7 @@ func (c *Ceremony) adoptCertificate(certificate *chain.Certificate) bool {
 	if !isNew {
 		return false
 	}
+	c.signatures = signatureChecker{}
 	for _, signature := range certificate.Signatures {
 		signer := c.parameters.getHolder(signature.ShareIndex)
 		if template.Kind == KindAbort && signer == c.parameters.self {

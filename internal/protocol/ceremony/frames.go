@@ -21,6 +21,7 @@ func (c *Ceremony) HandleConnection(now timing.Instant, member int, isConnected 
 			c.peers.extendRedialGrace()
 		}
 		c.peers.setConnection(member, isConnected)
+		c.prepareSignatureChecks(member)
 		c.bodies.SetConnection(member, isConnected)
 		c.relays.resetPeer(member)
 		c.sync.SetConnection(member, isConnected)
