@@ -1,4 +1,4 @@
-// Package lanes computes with eight elements of G1's field at once, with AVX-512 IFMA. It is for public values.
+// Package lanes computes with eight elements of G1's field at once, with AVX-512 IFMA, or else with AVX2 and FMA. It is for public values.
 //
 // Invariant: Multiply and Subtract, and the functions that use them, run only if IsSupported. The portable path is
 // the caller's arithmetic on single elements. A result may alias an operand.
@@ -19,12 +19,22 @@ const (
 	Count = 8
 
 	limbCount = 8
-	limbBits  = 52
-	limbMask  = 1<<limbBits - 1
+	// IFMA multiplies wide limbs. Without it the limbs are narrow, so that sums of their products fit doubles.
+	wideLimbBits   = 52
+	narrowLimbBits = 48
+)
+
+var (
+	limbBits = func() int {
+		if hasIFMA {
+			return wideLimbBits
+		}
+		return narrowLimbBits
+	}()
 	radixBits = limbCount * limbBits
 )
 
-// Vector is indexed by limb, then lane. A lane holds value * 2^416 modulo p, below 2p, in limbs of 52 bits.
+// Vector is indexed by limb, then lane. A lane holds value * 2^radixBits modulo p, below 2p, in limbs of limbBits bits.
 type Vector [limbCount][Count]uint64
 
 // constants is read by the assembly.
@@ -51,13 +61,13 @@ var (
 
 func splitInteger(integer *big.Int) (limbs [limbCount]uint64) {
 	for limb := range limbs {
-		limbs[limb] = new(big.Int).And(new(big.Int).Rsh(integer, uint(limb*limbBits)), big.NewInt(limbMask)).Uint64()
+		limbs[limb] = new(big.Int).And(new(big.Int).Rsh(integer, uint(limb*limbBits)), big.NewInt(1<<limbBits-1)).Uint64()
 	}
 	return limbs
 }
 
-func broadcastPowerOfTwo(exponent int64) (v Vector) {
-	for limb, value := range splitInteger(new(big.Int).Exp(big.NewInt(2), big.NewInt(exponent), fp.Modulus())) {
+func broadcastPowerOfTwo(exponent int) (v Vector) {
+	for limb, value := range splitInteger(new(big.Int).Exp(big.NewInt(2), big.NewInt(int64(exponent)), fp.Modulus())) {
 		for lane := range Count {
 			v[limb][lane] = value
 		}
@@ -66,6 +76,17 @@ func broadcastPowerOfTwo(exponent int64) (v Vector) {
 }
 
 func (v *Vector) setWords(lane int, w *montgomery.Element) {
+	if !hasIFMA {
+		const limbMask = 1<<narrowLimbBits - 1
+		for half := range 2 {
+			v[4*half][lane] = w[3*half] & limbMask
+			v[4*half+1][lane] = (w[3*half]>>48 | w[3*half+1]<<16) & limbMask
+			v[4*half+2][lane] = (w[3*half+1]>>32 | w[3*half+2]<<32) & limbMask
+			v[4*half+3][lane] = w[3*half+2] >> 16
+		}
+		return
+	}
+	const limbMask = 1<<wideLimbBits - 1
 	v[0][lane] = w[0] & limbMask
 	v[1][lane] = (w[0]>>52 | w[1]<<12) & limbMask
 	v[2][lane] = (w[1]>>40 | w[2]<<24) & limbMask
@@ -76,7 +97,15 @@ func (v *Vector) setWords(lane int, w *montgomery.Element) {
 	v[7][lane] = w[5] >> 44
 }
 
-func (v *Vector) getWords(lane int) montgomery.Element {
+func (v *Vector) getWords(lane int) (w montgomery.Element) {
+	if !hasIFMA {
+		for half := range 2 {
+			w[3*half] = v[4*half][lane] | v[4*half+1][lane]<<48
+			w[3*half+1] = v[4*half+1][lane]>>16 | v[4*half+2][lane]<<32
+			w[3*half+2] = v[4*half+2][lane]>>32 | v[4*half+3][lane]<<16
+		}
+		return w
+	}
 	return montgomery.Element{
 		v[0][lane] | v[1][lane]<<52,
 		v[1][lane]>>12 | v[2][lane]<<40,

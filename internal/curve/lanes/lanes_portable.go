@@ -2,6 +2,8 @@
 
 package lanes
 
+const hasIFMA = false
+
 // IsSupported is false, because this build has no assembly.
 const IsSupported = false
 

@@ -10,22 +10,27 @@ import (
 
 func requireSupport(t testing.TB) {
 	if !IsSupported {
-		t.Skip("needs AVX-512 IFMA")
+		t.Skip("needs AVX-512 IFMA, or AVX2 and FMA")
 	}
 }
 
-// drawVector favours the limbs that propagate carries, and the neighbours of 0, p and 2p.
+// drawVector favours the limbs that propagate carries, the neighbours of 0, p and 2p, and the value with the largest limbs.
 func drawVector(t *rapid.T) (v Vector, elements [Count]fp.Element) {
 	doubleModulus := new(big.Int).Lsh(fp.Modulus(), 1)
-	radix := new(fp.Element).SetBigInt(new(big.Int).Lsh(big.NewInt(1), radixBits))
+	radix := new(fp.Element).SetBigInt(new(big.Int).Lsh(big.NewInt(1), uint(radixBits)))
+	limbMask := int64(1)<<limbBits - 1
 	limb := rapid.OneOf(rapid.SampledFrom([]int64{0, 1, limbMask}), rapid.Int64Range(0, limbMask))
 	for lane := range Count {
 		integer := new(big.Int)
 		for range limbCount {
-			integer.Lsh(integer, limbBits).Add(integer, big.NewInt(limb.Draw(t, "limb")))
+			integer.Lsh(integer, uint(limbBits)).Add(integer, big.NewInt(limb.Draw(t, "limb")))
 		}
-		if multiple := rapid.Int64Range(0, 7).Draw(t, "multiple"); multiple < 2 {
+		switch multiple := rapid.Int64Range(0, 7).Draw(t, "multiple"); multiple {
+		case 0, 1:
 			integer.Mul(fp.Modulus(), big.NewInt(multiple)).Add(integer, big.NewInt(rapid.Int64Range(-1, 1).Draw(t, "offset")))
+		case 2:
+			topShift := uint(radixBits - limbBits)
+			integer.Rsh(doubleModulus, topShift).Lsh(integer, topShift).Sub(integer, big.NewInt(1))
 		}
 		for index, value := range splitInteger(integer.Mod(integer, doubleModulus)) {
 			v[index][lane] = value

@@ -72,8 +72,8 @@
 	VPSRLQ $52, t0, Z25;               \
 	VPADDQ Z25, t1, t1
 
-// func Multiply(product, x, y *Vector)
-TEXT ·Multiply(SB), NOSPLIT, $0-24
+// func multiplyIFMA(product, x, y *Vector)
+TEXT ·multiplyIFMA(SB), NOSPLIT, $0-24
 	MOVQ product+0(FP), DX
 	MOVQ x+8(FP), SI
 	MOVQ y+16(FP), DI
@@ -102,8 +102,8 @@ TEXT ·Multiply(SB), NOSPLIT, $0-24
 	VZEROUPPER
 	RET
 
-// func Subtract(difference, x, y *Vector)
-TEXT ·Subtract(SB), NOSPLIT, $0-24
+// func subtractIFMA(difference, x, y *Vector)
+TEXT ·subtractIFMA(SB), NOSPLIT, $0-24
 	MOVQ difference+0(FP), DX
 	MOVQ x+8(FP), SI
 	MOVQ y+16(FP), DI
