@@ -38,6 +38,7 @@ type Conn struct {
 
 	rtt           atomic.Int64
 	peerClock     peerClock
+	delivery      deliveryWatch
 	isUnsolicited atomic.Bool
 	// suspendedTicks is the number of monitor ticks that remain of the last frameSuspension.
 	suspendedTicks atomic.Int32
@@ -54,8 +55,8 @@ type Conn struct {
 
 	sendMutex sync.Mutex
 	sendState sendState
-	// backlog is the number of unsent bytes above BacklogSize.
-	backlog atomic.Int64
+	// unsentSize is the number of bytes that the kernel has not yet accepted.
+	unsentSize atomic.Int64
 }
 
 func (t *Transport) newConn(socket *socket, stream *tls.Conn, info ConnInfo) (*Conn, error) {
@@ -98,11 +99,15 @@ func (c *Conn) Close() { c.closeWithCause(ErrClosed) }
 
 func (c *Conn) closeWithCause(cause error) {
 	c.cancel(cause)
+	cause = context.Cause(c.ctx)
+	isTimeout := errors.Is(cause, ErrReceiveTimeout) || errors.Is(cause, syscall.ETIMEDOUT)
+	if isTimeout || errors.Is(cause, ErrQueueFull) {
+		c.socket.discardOnClose()
+	}
 	// Frames are self-delimiting, so TLS's close_notify, which can block, is not needed to detect truncation.
 	c.socket.Close()
-	cause = context.Cause(c.ctx)
 	wasOpen := c.transport.removeConnection(c)
-	if wasOpen && (errors.Is(cause, ErrReceiveTimeout) || errors.Is(cause, syscall.ETIMEDOUT)) {
+	if wasOpen && isTimeout {
 		c.transport.handleTimeout()
 	}
 	c.sendMutex.Lock()

@@ -12,7 +12,8 @@ const (
 	DialStagger          = dialStagger
 	MonitorInterval      = monitorInterval
 	LargeFrameSlotCount  = largeFrameSlotCount
-	MaxTotalBacklog      = maxTotalBacklog
+	MaxTotalExcess       = maxTotalExcess
+	ReservedQueueSize    = reservedQueueSize
 	FlushTimeout         = flushTimeout
 )
 

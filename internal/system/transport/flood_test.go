@@ -97,7 +97,7 @@ func TestSlowReadersShareOneBacklogLimit(t *testing.T) {
 			_, inbound := connectNodes(t, startNode(t, network, index), server, server.Address())
 			inbound.Send(transport.PriorityBulk, payload)
 		}
-		limit := 1 + transport.MaxTotalBacklog/(len(payload)-transport.BacklogSize)
+		limit := 1 + transport.MaxTotalExcess/(len(payload)-transport.ReservedQueueSize)
 		if count := server.Stats().ConnectionCount; count != limit {
 			t.Errorf("%d connections are open, expected %d", count, limit)
 		}
@@ -112,6 +112,21 @@ func TestSlowReadersShareOneBacklogLimit(t *testing.T) {
 		}
 		if advanceTime(0); server.IsBacklogged(honest.id) {
 			t.Error("IsBacklogged returned true after the peer read its frames")
+		}
+	})
+}
+
+func TestRepliesToManySlowPeersCloseNoConnection(t *testing.T) {
+	runOnVirtualNetwork(t, func(t *testing.T, network *transporttest.Network) {
+		const peerCount = spareHostIndex - 1
+		server, reply := startNode(t, network, spareHostIndex), make([]byte, transport.LargeFrameSize)
+		for index := range peerCount {
+			_, inbound := connectNodes(t, startNode(t, network, index), server, server.Address())
+			inbound.Send(transport.PriorityBulk, reply[:transport.BacklogSize/2])
+			inbound.Send(transport.PriorityBulk, reply)
+		}
+		if count := server.Stats().ConnectionCount; count != peerCount {
+			t.Errorf("%d connections are open, expected %d", count, peerCount)
 		}
 	})
 }

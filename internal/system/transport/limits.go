@@ -15,8 +15,10 @@ const (
 	largeFrameSlotCount = 4
 	// BacklogSize is the unsent size above which a connection is backlogged.
 	BacklogSize = 128 << 10
-	// maxTotalBacklog bounds the sum, over all connections, of the unsent bytes above BacklogSize.
-	maxTotalBacklog = 32 << 20
+	// reservedQueueSize is what a connection holds if it gets a reply just before it is backlogged. An honest peer on a slow
+	// path reaches it, so only the unsent bytes above it count against maxTotalExcess, the limit over all connections.
+	reservedQueueSize = BacklogSize + LargeFrameSize
+	maxTotalExcess    = 32 << 20
 )
 
 // Failure detection.
@@ -24,13 +26,19 @@ const (
 	// HeartbeatInterval is the longest time for which a connection sends nothing. It trades idle packets against the
 	// time to detect a broken idle connection.
 	HeartbeatInterval = 30 * time.Second
-	// AcknowledgementTimeout closes a connection whose data the peer's kernel does not acknowledge. It also bounds
-	// TCP's retransmission backoff, which would otherwise outlast a partition by up to two minutes.
+	// AcknowledgementTimeout closes a connection whose data the peer's kernel does not acknowledge, unless the path is
+	// congested. It also bounds TCP's retransmission backoff, which would otherwise outlast a partition by up to two minutes.
 	AcknowledgementTimeout = 10 * time.Second
 	// ReceiveTimeout closes a connection whose peer acknowledges data but sends none, such as a paused process.
 	ReceiveTimeout = 60 * time.Second
 	// SuspensionDuration is how long a busy node's heartbeat postpones HeartbeatInterval and ReceiveTimeout at both ends.
 	SuspensionDuration = 2 * time.Minute
+	// closedWindowTimeout closes a connection whose peer reads nothing.
+	closedWindowTimeout = 5 * time.Minute
+	// maxRetransmissionTimeout limits TCP's backoff. At this interval 1,000 stalled connections send 4 Mbit/s.
+	maxRetransmissionTimeout = 3 * time.Second
+	// congestedQueueDelay exceeds the delay of an acknowledgement, which is 40 ms on Linux.
+	congestedQueueDelay = 100 * time.Millisecond
 
 	monitorInterval = 5 * time.Second
 	heartbeatTicks  = int32(HeartbeatInterval / monitorInterval)

@@ -17,7 +17,9 @@ func (t *Transport) monitorConnections() {
 		now := t.readClock().Monotonic
 		t.lag.addSample(now, now-dueAt)
 		isBusy := t.config.IsBusy != nil && t.config.IsBusy()
-		for _, conn := range t.listConnections() {
+		connections := t.listConnections()
+		t.closeSilentConnections(connections)
+		for _, conn := range connections {
 			conn.handleTick(isBusy)
 		}
 		timer.Reset(monitorInterval)
@@ -55,6 +57,7 @@ func (c *Conn) handleTick(isBusy bool) {
 	}
 	state.isDue[kind] = true
 	if isIdle {
+		c.delivery.awaitingTicks = max(1, c.delivery.awaitingTicks)
 		c.startWriter()
 	}
 }

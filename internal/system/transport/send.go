@@ -59,27 +59,27 @@ func (c *Conn) closeWithWarning(cause error) {
 func (t *Transport) IsBacklogged(peer chain.ValidatorID) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return slices.ContainsFunc(t.connections[peer], func(conn *Conn) bool { return conn.backlog.Load() > 0 })
+	return slices.ContainsFunc(t.connections[peer], func(conn *Conn) bool { return conn.unsentSize.Load() > BacklogSize })
 }
 
-// limitTotalBacklog closes the connection with the largest backlog if the sum exceeds maxTotalBacklog.
+// limitTotalBacklog closes the connection with the largest backlog if the sum exceeds maxTotalExcess.
 func (t *Transport) limitTotalBacklog() {
-	total := t.totalBacklog.Load()
-	if total <= maxTotalBacklog {
+	total := t.totalExcess.Load()
+	if total <= maxTotalExcess {
 		return
 	}
 	if connections := t.listConnections(); len(connections) > 0 {
-		largest := slices.MaxFunc(connections, func(a, b *Conn) int { return cmp.Compare(a.backlog.Load(), b.backlog.Load()) })
-		largest.closeWithWarning(fmt.Errorf("%w: all backlogs have %d bytes, limit is %d", ErrQueueFull, total, maxTotalBacklog))
+		largest := slices.MaxFunc(connections, func(a, b *Conn) int { return cmp.Compare(a.unsentSize.Load(), b.unsentSize.Load()) })
+		largest.closeWithWarning(fmt.Errorf("%w: all queues have %d bytes above their reserves, limit is %d", ErrQueueFull, total, maxTotalExcess))
 	}
 }
 
 // updateBacklog requires sendMutex.
 func (c *Conn) updateBacklog() {
-	backlog := int64(max(0, c.sendState.queue.size+c.sendState.writingSize-BacklogSize))
-	previous := c.backlog.Swap(backlog)
-	if previous != backlog {
-		c.transport.totalBacklog.Add(backlog - previous)
+	size := int64(c.sendState.queue.size + c.sendState.writingSize)
+	previous := c.unsentSize.Swap(size)
+	if change := max(size, reservedQueueSize) - max(previous, reservedQueueSize); change != 0 {
+		c.transport.totalExcess.Add(change)
 	}
 }
 

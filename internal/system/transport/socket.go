@@ -29,6 +29,8 @@ type socket struct {
 	isReading atomic.Bool
 	// readTicks counts the monitor ticks for which the current Read has been blocked.
 	readTicks atomic.Int32
+	// hasWritten is true after a write since the last monitor tick.
+	hasWritten atomic.Bool
 
 	// writeMutex guards batch, because crypto/tls writes alerts from the reading goroutine.
 	writeMutex sync.Mutex
@@ -38,7 +40,7 @@ type socket struct {
 func (t *Transport) newSocket(raw net.Conn) *socket {
 	s := &socket{Conn: raw, counters: &t.counters, device: newDevice(raw)}
 	s.useDescriptor(func(descriptor int) {
-		if err := setAcknowledgementTimeout(descriptor, AcknowledgementTimeout); err != nil {
+		if err := setKernelTimeout(descriptor); err != nil {
 			// ReceiveTimeout still detects a broken connection.
 			t.config.Logger.Debug("cannot set the TCP acknowledgement timeout", "error", err)
 		}
@@ -120,6 +122,7 @@ func (s *socket) finishBatch() error {
 type deviceWriter struct{ socket *socket }
 
 func (w deviceWriter) Write(buffer []byte) (int, error) {
+	w.socket.hasWritten.Store(true)
 	count, err := w.socket.device.Write(buffer)
 	w.socket.counters.bytesSent.Add(uint64(count))
 	w.socket.counters.writeCount.Add(1)
@@ -134,6 +137,18 @@ func (s *socket) useDescriptor(operation func(descriptor int)) {
 	}
 	if raw, err := conn.SyscallConn(); err == nil {
 		_ = raw.Control(func(descriptor uintptr) { operation(int(descriptor)) }) // fails only after Close
+	}
+}
+
+func (s *socket) readDeliveryState() (state deliveryState) {
+	s.useDescriptor(func(descriptor int) { state = readDeliveryState(descriptor) })
+	return state
+}
+
+// discardOnClose makes Close drop the unacknowledged bytes, which the kernel would otherwise retransmit for minutes.
+func (s *socket) discardOnClose() {
+	if tcp, ok := s.Conn.(*net.TCPConn); ok {
+		_ = tcp.SetLinger(0) // fails only after Close
 	}
 }
 

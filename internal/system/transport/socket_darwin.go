@@ -11,9 +11,12 @@ import (
 // deferPortAllocation has no equivalent on macOS.
 func deferPortAllocation(int) {}
 
-func setAcknowledgementTimeout(descriptor int, timeout time.Duration) error {
-	return unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_RXT_CONNDROPTIME, int(timeout.Seconds()))
+// setKernelTimeout leaves AcknowledgementTimeout to the kernel, because macOS does not tell when a segment last arrived.
+func setKernelTimeout(descriptor int) error {
+	return unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_RXT_CONNDROPTIME, int(AcknowledgementTimeout.Seconds()))
 }
+
+func readDeliveryState(int) deliveryState { return deliveryState{} }
 
 func getKernelRTT(descriptor int) time.Duration {
 	info, err := unix.GetsockoptTCPConnectionInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_CONNECTION_INFO)

@@ -36,9 +36,9 @@ func TestSystemSocketsLimitRetransmissionsAndSendNoKeepAlives(t *testing.T) {
 			timeoutMilliseconds, _ = unix.GetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT)
 			keepAlive, _ = unix.GetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_KEEPALIVE)
 		})
-		if int64(timeoutMilliseconds) != AcknowledgementTimeout.Milliseconds() || keepAlive != 0 || conn.Info().RTT <= 0 {
+		if int64(timeoutMilliseconds) != closedWindowTimeout.Milliseconds() || keepAlive != 0 || conn.Info().RTT <= 0 {
 			t.Errorf("TCP_USER_TIMEOUT is %d ms, SO_KEEPALIVE %d and RTT %s; expected %s, 0 and a positive RTT",
-				timeoutMilliseconds, keepAlive, conn.Info().RTT, AcknowledgementTimeout)
+				timeoutMilliseconds, keepAlive, conn.Info().RTT, closedWindowTimeout)
 		}
 		conn.Close()
 	}

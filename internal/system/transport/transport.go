@@ -99,7 +99,7 @@ type Transport struct {
 	foreignChains foreignChainTable
 
 	largeFrameSlots chan struct{}
-	totalBacklog    atomic.Int64
+	totalExcess     atomic.Int64
 	closeWarning    rate.Sometimes
 	// announcedClockOrigin is the result of getClockOrigin that the peers know, in Unix microseconds.
 	announcedClockOrigin atomic.Int64

@@ -24,7 +24,8 @@ func (p *process) writeToStream(member int, outgoing unreadPacket) {
 	s := connection.stream
 	if s == nil {
 		s = &stream{sender: p, receiver: connection.peer}
-		s.Stream = p.network.NewStream(&p.hardware.Endpoint, &s.receiver.hardware.Endpoint, transport.AcknowledgementTimeout, s)
+		// A stream stalls only by congestion or a closed window, to which AcknowledgementTimeout does not apply.
+		s.Stream = p.network.NewStream(&p.hardware.Endpoint, &s.receiver.hardware.Endpoint, transport.ReceiveTimeout, s)
 		connection.stream = s
 	}
 	p.addCost(sentFrameCost + time.Duration(outgoing.size)*sentByteCost)
