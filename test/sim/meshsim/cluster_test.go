@@ -40,6 +40,8 @@ type cluster struct {
 	maxAnnouncementDelay time.Duration
 	// lossRate is the probability that a segment needs a retransmission.
 	lossRate float64
+	// handshakeStepCost is the CPU time of each of a handshake's three steps, on the fastest host. Others need up to four times as much.
+	handshakeStepCost time.Duration
 
 	violation error
 }

@@ -27,19 +27,20 @@ func (p *process) startDial(peer chain.ValidatorID) {
 		return
 	}
 	c.counters["dial"]++
-	d.runRoundTrip(func(server *process) {
+	d.runRoundTrip(0, func(server *process) {
 		if !server.isRunning {
 			d.fail("connection refused")
 			return
 		}
-		d.runRoundTrip(d.finishHandshake)
+		c.counters["handshake"]++
+		d.runRoundTrip(server.queueHandshakeStep()+p.queueHandshakeStep(), d.finishHandshake)
 	})
 }
 
 // runRoundTrip calls next with the process on the target host once packets pass in both directions.
-func (d *dial) runRoundTrip(next func(server *process)) {
+func (d *dial) runRoundTrip(computeTime time.Duration, next func(server *process)) {
 	p, c := d.dialer, d.dialer.cluster
-	p.scheduleTask(c.network.DrawDelay(p.host, d.host)+c.network.DrawDelay(d.host, p.host), func() {
+	p.scheduleTask(computeTime+c.network.DrawDelay(p.host, d.host)+c.network.DrawDelay(d.host, p.host), func() {
 		server := c.processByHost[d.host]
 		isSilent := server.validator.isDialOutOnly || server.pausedUntil.After(c.Now())
 		switch {
@@ -47,7 +48,7 @@ func (d *dial) runRoundTrip(next func(server *process)) {
 		case c.Now().After(d.deadline):
 			d.fail("dial timeout")
 		case isSilent || !c.canExchange(p.host, d.host) || c.DrawBool(c.lossRate):
-			c.After(retransmissionInterval, func() { d.runRoundTrip(next) })
+			c.After(retransmissionInterval, func() { d.runRoundTrip(0, next) })
 		default:
 			next(server)
 		}
@@ -64,7 +65,7 @@ func (d *dial) finishHandshake(server *process) {
 	inbound := &socket{owner: server, remote: outbound, connection: mesh.Connection{IsTransient: d.isTransient}}
 	outbound.remote = inbound
 	outbound.sendSegment(func() {
-		server.scheduleTask(server.drawSchedulingDelay(), func() { server.reportSocket(inbound) })
+		server.scheduleTask(server.queueHandshakeStep()+server.drawSchedulingDelay(), func() { server.reportSocket(inbound) })
 	})
 	p.scheduleTask(p.drawSchedulingDelay(), func() {
 		if p.dials[d.peer] != d {

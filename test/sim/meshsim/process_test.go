@@ -18,6 +18,8 @@ type process struct {
 	nonce       mesh.Nonce
 	isRunning   bool
 	pausedUntil time.Time
+	// busyUntil is when the process has finished its queued handshake steps.
+	busyUntil time.Time
 
 	machine       *mesh.Machine
 	timer         *sim.Event
@@ -70,6 +72,15 @@ func (p *process) scheduleTask(delay time.Duration, task func()) *sim.Event {
 			task()
 		}
 	})
+}
+
+// queueHandshakeStep returns the time until the process has computed one more step.
+func (p *process) queueHandshakeStep() time.Duration {
+	c := p.cluster
+	slowdown := []int{1, 1, 1, 1, 2, 2, 2, 4}[p.host%8]
+	delay := max(0, p.busyUntil.Sub(c.Now())) + time.Duration(slowdown)*c.handshakeStepCost
+	p.busyUntil = c.Now().Add(delay)
+	return delay
 }
 
 // drawSchedulingDelay reorders the events of different goroutines.
