@@ -34,7 +34,11 @@ func TestViewsSayWhatTheNodeWaitsFor(t *testing.T) {
 	})
 	expectCommand(t, 0, "OK: epoch 1 is in phase dealing", "status")
 	expectCommand(t, 0, "not connected to "+missing+"\n", "peers")
-	expectCommand(t, 0, "Waiting for       "+missing+"\n", "ceremony")
+	nodetest.WaitUntil(t, "no finish is projected while only others can advance the ceremony", func() bool {
+		view, _ := node.GetEpoch(1)
+		return view.ProjectedFinish.IsZero()
+	})
+	expectCommand(t, 0, "Waiting for  "+missing+"\n", "ceremony")
 	expectCommand(t, 0, "unreachable: "+missing+"\n", "ceremony")
 
 	nodetest.AnnounceEpoch(t, announcement, network.StartNode(t, 3))
