@@ -1,7 +1,6 @@
 package main
 
 import (
-	"context"
 	"fmt"
 	"io"
 	"os"
@@ -22,7 +21,6 @@ const (
 	localChainID = "tuvara-cometbft-example"
 	tuvaraModule = "github.com/tuvara-chain/tuvara"
 	localBurn    = 20 * time.Millisecond
-	logTailSize  = 3000
 )
 
 // localNetwork runs each validator's chain node and its sidecar as two processes on this machine.
@@ -130,34 +128,10 @@ func (n *localNetwork) startValidators(validators ...*validator) error {
 	return nil
 }
 
-func (n *localNetwork) startChainNode(v *validator) error {
-	logFile, err := os.OpenFile(v.getLogPath(), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
-	if err != nil {
-		return err
-	}
-	defer logFile.Close()
-	ctx, kill := context.WithCancel(context.Background())
-	command := exec.CommandContext(ctx, n.chainBinary, "node", "--home", v.config.RootDir,
+func (n *localNetwork) startChainNode(v *validator) (err error) {
+	v.killProcess, err = n.chainProcesses.StartService(v.getLogPath(), n.onExit, n.chainBinary, "node", "--home", v.config.RootDir,
 		"--sidecar", v.sidecar.APIAddress, "--sidecar-token-file", filepath.Join(n.sidecars.DataPath(v.sidecar), "api-token"))
-	command.Stdout = logFile
-	command.Stderr = logFile
-	if err := n.chainProcesses.Start(command); err != nil {
-		kill()
-		return err
-	}
-	exited := make(chan struct{})
-	go func() {
-		defer close(exited)
-		_ = command.Wait() // ProcessState has the result.
-		if ctx.Err() == nil {
-			n.onExit(fmt.Errorf("the chain node of %s exited (%s); its log ends with:\n%s", v.sidecar.Name, command.ProcessState, v.readLogTail()))
-		}
-	}()
-	v.killProcess = func() {
-		kill()
-		<-exited
-	}
-	return nil
+	return err
 }
 
 // killChainNodes sends SIGKILL, and waits until the processes have exited.
@@ -178,11 +152,6 @@ func (n *localNetwork) close() {
 }
 
 func (v *validator) getLogPath() string { return filepath.Join(v.config.RootDir, "node.log") }
-
-func (v *validator) readLogTail() []byte {
-	log, _ := os.ReadFile(v.getLogPath()) // A node that never ran has no log.
-	return log[max(0, len(log)-logTailSize):]
-}
 
 func runCommand(name string, arguments ...string) (string, error) {
 	command := exec.Command(name, arguments...)

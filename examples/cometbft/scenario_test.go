@@ -17,6 +17,7 @@ import (
 	"github.com/tuvara-chain/tuvara/examples/cometbft/app"
 	"github.com/tuvara-chain/tuvara/internal/require"
 	"github.com/tuvara-chain/tuvara/internal/testnet/launcher"
+	"github.com/tuvara-chain/tuvara/internal/testnet/process"
 )
 
 // The timeout only ends a wait that would hang.
@@ -51,7 +52,7 @@ func startScenario(t *testing.T, validatorCount int, flags chainFlags) *scenario
 func (s *scenario) printLogsOnFailure() {
 	if s.t.Failed() {
 		for _, validator := range s.validators {
-			s.t.Logf("%s:\n%s\nits chain node:\n%s", validator.sidecar.Name, s.sidecars.ReadLogTail(validator.sidecar, logTailSize), validator.readLogTail())
+			s.t.Logf("%s:\n%s\nits chain node:\n%s", validator.sidecar.Name, process.ReadLogTail(s.sidecars.LogPath(validator.sidecar)), process.ReadLogTail(validator.getLogPath()))
 		}
 	}
 }
