@@ -90,7 +90,19 @@ func (s *Status) GetOpenChallenge(proof ShareProof) (*Challenge, error) {
 
 // ProveShares credits the authenticated operator once per challenge. Only a member's own operator can cause the pairings.
 func (m *Machine) ProveShares(operator string, proof ShareProof) error {
-	return m.updateAccount(operator, func(status *Status, account *Account) error {
+	_, err := m.creditShareProof(proof, &operator)
+	return err
+}
+
+// IncludeShareProof is [Machine.ProveShares] for the member that has proof.ShareIndex, whose operator it returns. Anyone may
+// supply the proof. The check ends at the first invalid signature, so only a member can cause more than one pairing.
+func (m *Machine) IncludeShareProof(proof ShareProof) (operator string, err error) {
+	return m.creditShareProof(proof, nil)
+}
+
+// creditShareProof accepts any member if requiredOperator is nil.
+func (m *Machine) creditShareProof(proof ShareProof, requiredOperator *string) (operator string, err error) {
+	err = m.updateStatus(func(status *Status) error {
 		challenge, err := status.GetOpenChallenge(proof)
 		if err != nil {
 			return err
@@ -99,47 +111,33 @@ func (m *Machine) ProveShares(operator string, proof ShareProof) error {
 		if err != nil {
 			return err
 		}
-		if err := committee.verifyShareProof(operator, challenge, proof); err != nil {
+		position := slices.Index(committee.ListShareIndexes()[:len(committee.Members)], proof.ShareIndex)
+		if position < 0 {
+			return fmt.Errorf("share index is %d, expected a member's first in epoch %d", proof.ShareIndex, proof.Epoch)
+		}
+		operator = committee.Members[position].Operator
+		if requiredOperator != nil && operator != *requiredOperator {
+			return fmt.Errorf("share index is %d, expected that of operator %s in epoch %d", proof.ShareIndex, *requiredOperator, proof.Epoch)
+		}
+		if err := committee.verifyShareProof(position, challenge, proof); err != nil {
+			return err
+		}
+		account, err := m.GetAccount(operator)
+		if err != nil {
 			return err
 		}
 		challenge.ProvenShareIndexes = append(challenge.ProvenShareIndexes, proof.ShareIndex)
 		account.Credits.ShareCount += uint64(len(proof.Signatures))
-		return nil
+		return m.saveAccount(account)
 	})
+	return operator, err
 }
 
-// IncludeShareProof is [Machine.ProveShares] for the member that has proof.ShareIndex, whose operator it returns. Anyone may
-// supply the proof. The check ends at the first invalid signature, so only a member can cause more than one pairing.
-func (m *Machine) IncludeShareProof(proof ShareProof) (operator string, err error) {
-	status, err := m.GetStatus()
-	if err != nil {
-		return "", err
-	}
-	if _, err := status.GetOpenChallenge(proof); err != nil {
-		return "", err
-	}
-	committee, err := m.GetCommittee(proof.Epoch)
-	if err != nil {
-		return "", err
-	}
-	position := slices.Index(committee.ListShareIndexes()[:len(committee.Members)], proof.ShareIndex)
-	if position < 0 {
-		return "", fmt.Errorf("share index is %d, expected a member's first in epoch %d", proof.ShareIndex, proof.Epoch)
-	}
-	operator = committee.Members[position].Operator
-	return operator, m.ProveShares(operator, proof)
-}
-
-func (c *Committee) verifyShareProof(operator string, challenge *Challenge, proof ShareProof) error {
-	shareIndexes := c.ListShareIndexes()
-	position := slices.IndexFunc(c.Members, func(member Member) bool { return member.Operator == operator })
-	if position < 0 || shareIndexes[position] != proof.ShareIndex {
-		return fmt.Errorf("share index is %d, expected that of operator %s in epoch %d", proof.ShareIndex, operator, proof.Epoch)
-	}
+func (c *Committee) verifyShareProof(position int, challenge *Challenge, proof ShareProof) error {
 	if weight := c.Members[position].Weight; len(proof.Signatures) != weight {
 		return fmt.Errorf("share proof has %d signatures, expected the member's weight %d", len(proof.Signatures), weight)
 	}
-	key, err := verifier.NewThresholdKey(c.Certificate.Commitments, shareIndexes[len(c.Members)]-1)
+	key, err := verifier.NewThresholdKey(c.Certificate.Commitments, c.ListShareIndexes()[len(c.Members)]-1)
 	if err != nil {
 		return err
 	}

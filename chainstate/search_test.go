@@ -90,11 +90,20 @@ func (s *searchCounts) searchBranches(c *checkedChain, depth int) {
 // The search tries every sequence of steps, from each stage of a handover. checkedChain states what must hold: the
 // attacker can only move on to the next committee of a fixed sequence, and only exchange a value for a secret one, both
 // after an honest validator has lacked a round.
-func TestAttackerChoosesNoMemberAndNoKnownValue(t *testing.T) {
+func TestAttackerChoosesNoMemberAndNoKnownValue(t *testing.T) { searchAttacks(t, searchParameters) }
+
+// The same search with the weighted draw of version 3.
+func TestAttackerChoosesNoSeatAndNoKnownValue(t *testing.T) {
+	parameters := searchParameters
+	parameters.ProtocolVersion, parameters.CommitteeSize = chain.ProtocolVersion3, 13
+	searchAttacks(t, parameters)
+}
+
+func searchAttacks(t *testing.T, parameters chainstate.Parameters) {
 	for stageCount, stage := range []string{"serving", "selecting", "announced", "two keys"} {
 		t.Run(stage, func(t *testing.T) {
 			t.Parallel()
-			c := newCheckedChain(chaintest.NewChain(t, 7, searchParameters))
+			c := newCheckedChain(chaintest.NewChain(t, 7, parameters))
 			for _, transaction := range []func() error{c.IncludeSuccess, c.IncludeRounds, c.IncludeRounds, c.IncludeSuccess}[:stageCount+1] {
 				c.commitCheckedBlock(time.Second, transaction)
 			}
