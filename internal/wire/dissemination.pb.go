@@ -40,8 +40,12 @@ type DealingStatus struct {
 	IsGreeting bool `protobuf:"varint,7,opt,name=is_greeting,json=isGreeting,proto3" json:"is_greeting,omitempty"`
 	// The sender's own dealing is on its way to the receiver, unasked.
 	HasPendingPush bool `protobuf:"varint,8,opt,name=has_pending_push,json=hasPendingPush,proto3" json:"has_pending_push,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The body_form in which the sender asks for the dealings.
+	RequestedForm uint32 `protobuf:"varint,9,opt,name=requested_form,json=requestedForm,proto3" json:"requested_form,omitempty"`
+	// The number of dealings that the sender has served to all members.
+	ServedCount   uint32 `protobuf:"varint,10,opt,name=served_count,json=servedCount,proto3" json:"served_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DealingStatus) Reset() {
@@ -130,11 +134,25 @@ func (x *DealingStatus) GetHasPendingPush() bool {
 	return false
 }
 
+func (x *DealingStatus) GetRequestedForm() uint32 {
+	if x != nil {
+		return x.RequestedForm
+	}
+	return 0
+}
+
+func (x *DealingStatus) GetServedCount() uint32 {
+	if x != nil {
+		return x.ServedCount
+	}
+	return 0
+}
+
 var File_dissemination_proto protoreflect.FileDescriptor
 
 const file_dissemination_proto_rawDesc = "" +
 	"\n" +
-	"\x13dissemination.proto\x12\ttuvara.v1\"\xc7\x02\n" +
+	"\x13dissemination.proto\x12\ttuvara.v1\"\x91\x03\n" +
 	"\rDealingStatus\x12!\n" +
 	"\fheld_dealers\x18\x01 \x01(\fR\vheldDealers\x12+\n" +
 	"\x11requested_dealers\x18\x02 \x03(\rR\x10requestedDealers\x12\x1d\n" +
@@ -146,7 +164,10 @@ const file_dissemination_proto_rawDesc = "" +
 	"\x12is_acknowledgement\x18\x06 \x01(\bR\x11isAcknowledgement\x12\x1f\n" +
 	"\vis_greeting\x18\a \x01(\bR\n" +
 	"isGreeting\x12(\n" +
-	"\x10has_pending_push\x18\b \x01(\bR\x0ehasPendingPushB\x0e\n" +
+	"\x10has_pending_push\x18\b \x01(\bR\x0ehasPendingPush\x12%\n" +
+	"\x0erequested_form\x18\t \x01(\rR\rrequestedForm\x12!\n" +
+	"\fserved_count\x18\n" +
+	" \x01(\rR\vservedCountB\x0e\n" +
 	"\f_queue_delayB.Z,github.com/tuvara-chain/tuvara/internal/wireb\x06proto3"
 
 var (

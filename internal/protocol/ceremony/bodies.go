@@ -9,33 +9,38 @@ import (
 )
 
 func (c *Ceremony) newExchange() *dissemination.Exchange {
+	partSize := 0
+	if c.parameters.hasDealingDigests() {
+		partSize = c.parameters.session.HeaderSize()
+	}
 	return dissemination.New(dissemination.Config{
 		Self: c.parameters.self, PeerOrder: c.peers.uniformOrder, DealingSize: c.parameters.session.DealingSize(),
+		PartSize: partSize, AcceptsParts: c.parameters.acceptsParts,
 		MayHaveLegacyPeers: !c.parameters.hasDealingDigests(), IsMissing: c.admission.isMissing, IsBacklogged: c.peers.isBacklogged,
 	})
 }
 
 // receiveBatch admits a batch, and tells the exchange what it held.
 func (c *Ceremony) receiveBatch(sender int, batch *wire.MessageBatch) (time.Duration, error) {
-	countHeld := func() int { return len(c.transcript.byGroup[messageGroup{kind: KindDealing}]) }
-	heldCount, receivedCount := countHeld(), c.admission.receivedDealingCount
+	receivedCount := c.admission.receivedDealingCount
 	cost, err := c.admission.receiveBatch(sender, batch)
 	c.bodies.HandleBatch(sender, dissemination.Batch{
 		FetchID: batch.GetFetchId(), UnansweredCount: int(min(batch.GetUnansweredCount(), MaxBatchLength)),
-		DealingCount: c.admission.receivedDealingCount - receivedCount, NewCount: countHeld() - heldCount,
+		DealingCount: c.admission.receivedDealingCount - receivedCount,
 	})
 	return cost, err
 }
 
 func (c *Ceremony) advanceBodies() {
-	output := c.bodies.Advance(c.selectSyncRate() != noSync)
+	// Late members get their shares from whole dealings, so this member completes its parts even after its own key.
+	output := c.bodies.Advance(c.selectSyncRate() != noSync || (c.bodies.HasParts() && !c.guard.isStandby))
 	for _, frame := range output.Frames {
 		c.outbox.send(Envelope{Recipients: []int{frame.Recipient}, Frame: frame.Frame, IsImmediate: true})
 	}
 	for _, transfer := range output.Transfers {
 		dealings := make([]*Message, len(transfer.Dealers))
 		for index, dealer := range transfer.Dealers {
-			dealings[index] = c.transcript.listByAuthor(KindDealing, dealer)[0]
+			dealings[index] = c.parameters.cutDealing(c.transcript.listByAuthor(KindDealing, dealer)[0], transfer.Recipients[0], transfer.Form)
 		}
 		batch := EncodeBatch(dealings)
 		batch.FetchId = transfer.FetchID

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/dkg"
+	"github.com/tuvara-chain/tuvara/internal/protocol/dissemination"
 )
 
 // maxBurnWithParts is the longest burn, divided among the workers, with which a member accepts parts. A dealing takes about
@@ -20,15 +21,15 @@ const maxBurnWithParts = 10 * time.Millisecond
 // It later adds the remainder in place, so the dealing stays one Message with one burn. Nobody else can use that part, so
 // until then the dealing does not count as held: it is in no inventory, and no proof of a conflict. Otherwise a dealer could
 // give one member a reason to omit it, which that member could never show to the others.
-type BodyForm uint32
+type BodyForm = dissemination.Form
 
 // Only a dealing of protocol version 3 has a form other than FormWhole.
 const (
-	FormWhole BodyForm = 0
+	FormWhole = dissemination.FormWhole
 	// FormPart is the header, followed by the recipient's opening. In transit the header is packed.
-	FormPart BodyForm = 1
+	FormPart = dissemination.FormPart
 	// FormRemainder is all ciphertexts, for a recipient that holds its part. It exists only in transit.
-	FormRemainder BodyForm = 2
+	FormRemainder = dissemination.FormRemainder
 )
 
 // isWhole is false for a version 3 dealing of which this member holds only its own part.
@@ -127,6 +128,7 @@ func (c *Ceremony) insertPart(dealing *Message) {
 	c.outcome.addParticipant(dealing)
 	c.dealings.observeMessage(dealing)
 	c.verification.offerDealing(dealing)
+	c.bodies.AddPart(dealing.Author)
 }
 
 func (t *transcript) addPart(dealing *Message) {

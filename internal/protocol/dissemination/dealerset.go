@@ -63,11 +63,15 @@ func (s dealerSet) addAll(other dealerSet) {
 	}
 }
 
-func (s dealerSet) isSubsetOf(other dealerSet) bool {
-	for range s.iterateDifference(other) {
-		return false
+func (s dealerSet) countDifference(other dealerSet) (count int) {
+	for index, word := range s {
+		count += bits.OnesCount64(word &^ other[index])
 	}
-	return true
+	return count
+}
+
+func (s dealerSet) isSubsetOf(other dealerSet) bool {
+	return s.countDifference(other) == 0
 }
 
 // iterateDifference yields the positions that other lacks, in ascending order.

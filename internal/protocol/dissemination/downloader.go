@@ -1,7 +1,6 @@
 package dissemination
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -14,65 +13,22 @@ const (
 	// A failed request pauses its source for minBackoff, which doubles with each further unit of penalty.
 	minBackoff = 200 * time.Millisecond
 	maxBackoff = 30 * time.Second
-	// A source's claims stop counting at maxCrediblePenalty: after one timeout, or three refusals in a row.
-	refusalPenalty, timeoutPenalty, maxCrediblePenalty = 1, 3, 3
-
-	// The expected latencies of the sources that have delivered nothing. Dealers go first, because a new dealing has no other holder.
-	untriedDealerLatency = 600 * time.Millisecond
-	untriedLatency       = 700 * time.Millisecond
-
-	// overBudgetTimeoutFactor lengthens the timeouts once they have caused too many duplicates.
-	overBudgetTimeoutFactor = 4
+	// A request is late after lateDelay and twice the median latency.
+	lateDelay = 100 * time.Millisecond
+	// The timeouts double each time that the duplicates use up their budget, up to maxTimeoutDoublingCount times.
+	maxTimeoutDoublingCount = 3
+	// A request by dealer takes at most the window divided by minRequestCount, which keeps bursts short.
+	minRequestCount = 8
+	// laggingDeliveryCount deliveries in a row must show that this member lags.
+	laggingDeliveryCount = 4
 )
 
-// sourceStep is what this member does with a peer as a source of dealings.
-type sourceStep uint8
-
-const (
-	// sourceIdle means that the peer had nothing to request when it was last checked.
-	sourceIdle sourceStep = iota
-	sourceCandidate
-	sourceRequested
-	sourceBackingOff
-)
-
-// sourceState is the part of a peer that the downloader owns.
-type sourceState struct {
-	step sourceStep
-	// request stays set after its timeout, so that a late reply still counts.
-	request *request
-	retryAt time.Duration
-	// penalty grows with each failed request, and is 0 after a delivery.
-	penalty int
-	// lastLatency and lastCount describe the last delivery.
-	lastLatency time.Duration
-	lastCount   int
-	// rank orders the candidates.
-	rank                time.Duration
-	hasAcknowledgedPush bool
-	wantedHashes        hashQueue
-}
-
-func (s *sourceState) isCredible() bool { return s.penalty < maxCrediblePenalty }
-
-// request names its dealings either by their dealers or by their hashes.
-type request struct {
-	id      uint64
-	dealers []int
-	hashes  []chain.Hash
-	sentAt  time.Duration
-	// isAccepted means that the source has shown that it is running, or cannot show it.
-	isAccepted bool
-}
-
-// downloader requests the missing dealings under one window. Each source has at most one request, and the sources that
-// answered fastest get the next ones. So the load moves to near members with spare capacity, on warm connections.
+// downloader requests the missing dealings under one window. Each source has at most one request.
 type downloader struct {
 	*missingTable
-	window window
-	hashes hashTable
-	// candidates is sorted with the best source last.
-	candidates []*peer
+	window     window
+	candidates candidateList
+	hashes     hashTable
 	// waiting holds the sources in sourceRequested and sourceBackingOff.
 	waiting []*peer
 	timer   timing.Deadline
@@ -80,61 +36,38 @@ type downloader struct {
 	dealerRequestCount int
 	lastRequestID      uint64
 	progressAt         time.Duration
+	// laggingCount is the number of deliveries in a row from sources that were far ahead.
+	laggingCount int
+	// admittedCount is the number of dealings that the current event has added.
+	admittedCount int
 }
 
-func (d *downloader) handleHoldings(p *peer, claimed dealerSet, hasPendingPush bool) {
-	if p.held == nil {
-		p.held = newDealerSet(len(d.PeerOrder))
+func newDownloader(table *peerTable) downloader {
+	memberCount := len(table.PeerOrder)
+	missing := &missingTable{peerTable: table, dealings: make([]missingDealing, memberCount+1), excluded: newDealerSet(memberCount)}
+	return downloader{
+		missingTable: missing, window: newWindow(table.DealingSize, 1), candidates: candidateList{missingTable: missing},
+		hashes: hashTable{attempts: map[chain.Hash]attempts{}},
 	}
-	if claimed.contains(p.member) && !hasPendingPush {
+}
+
+func (d *downloader) handleStatus(p *peer, claimed dealerSet, status *wire.DealingStatus) {
+	if claimed.contains(p.member) && !status.GetHasPendingPush() {
 		d.stopAwaitingPush(p.member)
 	}
-	for dealer := range claimed.iterateDifference(d.held) {
-		if !p.held.contains(dealer) {
-			d.awaitPush(dealer)
-			if p.isCredible() {
-				d.addClaim(dealer, 1)
-			}
-		}
-	}
-	p.held.addAll(claimed)
+	d.addHoldings(p, claimed)
+	p.reportedLoad = status.GetServedCount()
 	if p.request != nil {
 		p.request.isAccepted = true
 	}
-	d.addCandidate(p)
-}
-
-// addCandidate puts the source with the latest status first among equals, because it was running a moment ago.
-func (d *downloader) addCandidate(p *peer) {
-	if p.step == sourceCandidate {
-		d.candidates = removeElement(d.candidates, p)
-		p.step = sourceIdle
-	}
-	if p.step != sourceIdle || p.held.isSubsetOf(d.excluded) {
-		return
-	}
-	switch {
-	case p.lastCount > 0:
-		p.rank = p.lastLatency
-	case p.holds(p.member) && !d.excluded.contains(p.member):
-		p.rank = untriedDealerLatency
-	default:
-		p.rank = untriedLatency
-	}
-	p.rank += time.Duration(p.penalty) * untriedLatency
-	p.step = sourceCandidate
-	index, _ := slices.BinarySearchFunc(d.candidates, p.rank-1, func(other *peer, rank time.Duration) int { return cmp.Compare(rank, other.rank) })
-	d.candidates = slices.Insert(d.candidates, index, p)
+	d.candidates.update(p, d.window.getMedianLatency())
 }
 
 func (d *downloader) removeSource(p *peer) {
-	switch p.step {
-	case sourceCandidate:
-		d.candidates = removeElement(d.candidates, p)
-	case sourceRequested:
+	if p.step == sourceRequested {
 		d.releaseRequest(p.request, 0)
-	case sourceIdle, sourceBackingOff:
 	}
+	d.candidates.remove(p)
 	d.waiting = removeElement(d.waiting, p)
 	d.hashes.removeHolder(p)
 	d.setPenalty(p, maxCrediblePenalty)
@@ -143,35 +76,39 @@ func (d *downloader) removeSource(p *peer) {
 	}
 }
 
-func (d *downloader) setPenalty(p *peer, penalty int) {
-	wasCredible := p.isCredible()
-	p.penalty = penalty
+func (d *downloader) handleBatch(p *peer, batch Batch) {
+	if d.admittedCount > 0 {
+		d.newSize += d.admittedCount * d.DealingSize
+		d.progressAt = d.now
+	}
 	switch {
-	case wasCredible && !p.isCredible():
-		d.addClaims(p, -1)
-	case !wasCredible && p.isCredible():
-		d.addClaims(p, 1)
+	case p.request != nil && p.request.id == batch.FetchID:
+		d.handleReply(p, batch)
+	case batch.FetchID == 0 && batch.DealingCount > 0 && !p.hasPushed:
+		d.handlePush(p)
 	}
 }
 
-func (d *downloader) handleBatch(p *peer, batch Batch) {
-	d.newSize += batch.NewCount * d.DealingSize
-	if batch.NewCount > 0 {
-		d.progressAt = d.now
+func (d *downloader) handlePush(p *peer) {
+	p.hasPushed = true
+	d.lastPushAt = d.now
+	if d.admittedCount == 0 {
+		d.duplicateSize += d.DealingSize
 	}
-	if batch.FetchID < firstRequestID {
-		d.handlePush(p, batch)
-		return
+	if d.window.getQueueDelay() > targetQueueDelay {
+		d.window.adjust(d.DealingSize, 0)
 	}
-	d.duplicateSize += (batch.DealingCount - batch.NewCount) * d.DealingSize
+	if p.held != nil {
+		d.queueStatus(p).IsAcknowledgement = true
+	}
+}
+
+func (d *downloader) handleReply(p *peer, batch Batch) {
 	answered := p.request
-	if answered == nil || answered.id != batch.FetchID {
-		return
-	}
-	deliveredCount := len(answered.dealers) + len(answered.hashes) - d.countMissing(answered)
-	deliveredCount = min(deliveredCount, batch.DealingCount)
+	d.duplicateSize += min((batch.DealingCount-d.admittedCount)*d.getBodySize(answered.form), answered.size)
+	deliveredCount := min(d.countObtained(answered), batch.DealingCount)
 	if deliveredCount > 0 {
-		d.recordDelivery(p, deliveredCount)
+		d.recordDelivery(p, deliveredCount*d.getBodySize(answered.form))
 	}
 	if p.step == sourceRequested {
 		d.releaseRequest(answered, 0)
@@ -180,66 +117,73 @@ func (d *downloader) handleBatch(p *peer, batch Batch) {
 	if answered.hashes != nil {
 		// A source that lacks a hash has not failed. Any answer covers the first one, so the queue shrinks.
 		p.wantedHashes.removeAll(answered.hashes[:max(1, len(answered.hashes)-batch.UnansweredCount)])
-		d.hashes.hasWork = true
 	}
-	if answered.hashes == nil && deliveredCount == 0 {
+	switch {
+	case answered.hashes != nil || deliveredCount > 0:
+		d.resumeSource(p)
+	case p.step == sourceRequested:
 		// If all sources are busy, fewer requests get the same bytes.
 		d.window.resize(-d.DealingSize / 2)
 		d.startBackoff(p, refusalPenalty)
-	} else if p.step == sourceRequested || p.step == sourceBackingOff {
-		d.resumeSource(p)
 	}
 }
 
-func (d *downloader) handlePush(p *peer, batch Batch) {
-	if batch.NewCount > 0 && d.pushTimer.IsArmed() {
-		d.restartPushTimer()
-	}
-	if batch.DealingCount > 0 && p.held != nil && !p.hasAcknowledgedPush {
-		p.hasAcknowledgedPush = true
-		d.queueStatus(p).IsAcknowledgement = true
-	}
-}
-
-func (d *downloader) countMissing(sent *request) (count int) {
+// countObtained returns how many of a request's dealings this member no longer lacks.
+func (d *downloader) countObtained(sent *request) (count int) {
 	for _, dealer := range sent.dealers {
-		if !d.held.contains(dealer) {
+		if d.held.contains(dealer) || (sent.form == FormPart && d.dealings[dealer].hasPart) {
 			count++
 		}
 	}
 	for _, hash := range sent.hashes {
-		if d.IsMissing(hash) {
+		if !d.IsMissing(hash) {
 			count++
 		}
 	}
 	return count
 }
 
-func (d *downloader) recordDelivery(p *peer, count int) {
+func (d *downloader) recordDelivery(p *peer, size int) {
 	p.lastLatency = d.now - p.request.sentAt
-	p.lastCount = count
+	p.lastSize = size
 	d.setPenalty(p, 0)
 	d.window.latencies.add(p.lastLatency)
 	if p.step == sourceRequested {
-		d.window.adjust(count*d.DealingSize, p.lastLatency)
+		d.window.adjust(size, p.lastLatency)
 	}
 	if p.request.dealers != nil {
 		d.queueStatus(p).IsAcknowledgement = true
+		d.updatePhase(p)
 	}
 }
 
-func (d *downloader) getSize(sent *request) int {
-	return (len(sent.dealers) + len(sent.hashes)) * d.DealingSize
+// updatePhase turns to parts when this member's link is full, and its sources hold over twice as many dealings. Those then vote
+// long before it has every body, and it can follow them. A shortage that slows all members changes nothing.
+func (d *downloader) updatePhase(source *peer) {
+	if d.phase != fetchingWholes || !d.AcceptsParts || d.isPushCommittee() {
+		return
+	}
+	d.laggingCount++
+	if !d.window.isCongested() || source.held.countDifference(d.held) < d.heldCount+maxHedgedCount {
+		d.laggingCount = 0
+	}
+	if d.laggingCount == laggingDeliveryCount {
+		d.phase = fetchingParts
+	}
 }
 
 // releaseRequest returns a request's part of the window, and lets other sources be asked for its dealings.
-func (d *downloader) releaseRequest(sent *request, timeoutCount int) {
-	d.window.usedSize -= d.getSize(sent)
+func (d *downloader) releaseRequest(sent *request, lateCount int) {
+	d.releaseWindow(sent)
 	if sent.dealers != nil {
 		d.dealerRequestCount--
 	}
-	d.addAttempts(sent, attempts{activeCount: -1, timeoutCount: timeoutCount})
-	d.hashes.hasWork = true
+	d.addAttempts(sent, attempts{activeCount: -1, lateCount: lateCount})
+}
+
+func (d *downloader) releaseWindow(sent *request) {
+	d.window.usedSize -= sent.reservedSize
+	sent.reservedSize = 0
 }
 
 func (d *downloader) addAttempts(sent *request, change attempts) {
@@ -251,20 +195,19 @@ func (d *downloader) addAttempts(sent *request, change attempts) {
 }
 
 func (d *downloader) startBackoff(p *peer, penalty int) {
-	if p.step != sourceRequested {
-		return
-	}
 	d.setPenalty(p, p.penalty+penalty)
 	p.step = sourceBackingOff
-	p.lastCount = 0
+	p.lastSize = 0
 	p.retryAt = d.now + timing.ComputeBackoff(minBackoff+d.localLatency, maxBackoff, p.penalty-1)
 	d.timer.ArmBy(p.retryAt)
 }
 
 func (d *downloader) resumeSource(p *peer) {
-	d.waiting = removeElement(d.waiting, p)
-	p.step = sourceIdle
-	d.addCandidate(p)
+	if p.isWaiting() {
+		d.waiting = removeElement(d.waiting, p)
+		p.step = sourceIdle
+	}
+	d.candidates.update(p, d.window.getMedianLatency())
 	d.hashes.hasWork = true
 }
 
@@ -275,21 +218,21 @@ func (d *downloader) computeDeadline(p *peer) time.Duration {
 	}
 	expectedSize := 0
 	if p.request.isAccepted {
-		expectedSize = d.getSize(p.request)
+		expectedSize = p.request.size
 	}
 	timeout := d.window.computeTimeout(expectedSize) + 2*d.localLatency
-	if !d.hasDuplicateBudget() {
-		timeout *= overBudgetTimeoutFactor
-	}
-	return p.request.sentAt + timeout
+	return p.request.sentAt + timeout<<min(d.countSpentBudgets(), maxTimeoutDoublingCount)
 }
 
-func (d *downloader) expireRequests() {
+func (d *downloader) checkWaitingSources() {
 	d.timer.Stop()
 	for _, p := range slices.Clone(d.waiting) {
 		switch deadline := d.computeDeadline(p); {
 		case d.now < deadline:
 			d.timer.ArmBy(deadline)
+			if p.step == sourceRequested && !p.request.isHedged {
+				d.checkLateness(p.request)
+			}
 		case p.step == sourceRequested:
 			d.releaseRequest(p.request, 1)
 			d.startBackoff(p, timeoutPenalty)
@@ -299,12 +242,33 @@ func (d *downloader) expireRequests() {
 	}
 }
 
+// checkLateness acts on a request that is late although this member's link is idle. It no longer holds the window, so silent
+// sources do not delay other dealings. For the last dealings it also permits a second source, because they delay the key.
+func (d *downloader) checkLateness(sent *request) {
+	d.timer.ArmBy(d.now + lateDelay)
+	if d.now < sent.sentAt+lateDelay+2*d.window.getMedianLatency()+d.localLatency || d.window.isCongested() {
+		return
+	}
+	d.releaseWindow(sent)
+	if d.canHedge() {
+		sent.isHedged = true
+		d.addAttempts(sent, attempts{lateCount: 1})
+	}
+}
+
 func (d *downloader) advance(isActive bool) {
-	d.expirePushes()
+	if d.pushTimer.IsDue(d.now) {
+		d.expirePushes(d.window.isCongested())
+	}
 	if d.timer.IsDue(d.now) {
-		d.expireRequests()
+		d.checkWaitingSources()
 	}
 	if isActive {
+		d.requestByDealer()
+	}
+	if isActive && d.phase != fetchingRemainders && d.partCount > 0 && d.window.hasRoom() {
+		// No source offers a further part.
+		d.startRemainders()
 		d.requestByDealer()
 	}
 	d.requestByHash()
@@ -313,70 +277,62 @@ func (d *downloader) advance(isActive bool) {
 func (d *downloader) requestByDealer() {
 	if d.hasNewlyRequestable && d.window.hasRoom() {
 		d.hasNewlyRequestable = false
+		medianLatency := d.window.getMedianLatency()
 		for _, member := range d.PeerOrder {
 			if p := d.peers[member]; p.step == sourceIdle {
-				d.addCandidate(p)
+				d.candidates.update(p, medianLatency)
 			}
 		}
 	}
-	for len(d.candidates) > 0 && d.window.hasRoom() {
-		p := d.candidates[len(d.candidates)-1]
-		d.candidates = d.candidates[:len(d.candidates)-1]
-		p.step = sourceIdle
-		if dealers := d.selectDealers(p); len(dealers) > 0 {
-			d.startRequest(p, &request{dealers: dealers})
-		}
-	}
-}
-
-// selectDealers prefers the dealings with the fewest known holders, so that each soon has many. Ties differ between members.
-func (d *downloader) selectDealers(p *peer) []int {
-	limit := min(max(2*p.lastCount, d.countPerBatch(firstBatchSize)), d.countPerBatch(d.window.size/8))
-	compareRarity := func(a, b int) int {
-		return cmp.Or(cmp.Compare(d.dealings[a].claimCount, d.dealings[b].claimCount), cmp.Compare(d.orderIndexes[a], d.orderIndexes[b]))
-	}
-	var dealers []int
-	for dealer := range p.held.iterateDifference(d.excluded) {
-		if len(dealers) < limit || compareRarity(dealer, dealers[limit-1]) < 0 {
-			index, _ := slices.BinarySearchFunc(dealers, dealer, compareRarity)
-			dealers = slices.Insert(dealers[:min(len(dealers), limit-1)], index, dealer)
-		}
-	}
-	return dealers
-}
-
-// requestByHash uses what the requests by dealer leave of the window. While those are in flight a hash may name one of their
-// dealings, so it then makes one request at a time, within the budget for duplicates.
-func (d *downloader) requestByHash() {
-	if !d.hashes.hasWork || !d.window.hasRoom() || (d.dealerRequestCount > 0 && !d.hasDuplicateBudget()) {
-		return
-	}
-	d.hashes.hasWork = false
-	for _, p := range d.hashes.listHolders(d.IsMissing) {
-		if !d.window.hasRoom() || (d.dealerRequestCount > 0 && d.hashes.activeCount > 0) {
+	for d.window.hasRoom() {
+		p := d.candidates.takeBest()
+		if p == nil {
 			return
 		}
-		if p.step == sourceRequested || p.step == sourceBackingOff {
+		if dealers := d.selectDealers(p, min(max(2*p.lastSize, firstBatchSize), d.window.size/minRequestCount)); dealers != nil {
+			d.startRequest(p, &request{dealers: dealers, form: d.selectForm(dealers[0])})
+		}
+	}
+}
+
+// canRequestByHash permits what the requests by dealer leave of the window. While those are in flight a hash may name one of
+// their dealings, so it then permits one request at a time, within the budget for duplicates.
+func (d *downloader) canRequestByHash() bool {
+	return d.window.hasRoom() && (d.dealerRequestCount == 0 || (d.hashes.activeCount == 0 && d.countSpentBudgets() == 0))
+}
+
+func (d *downloader) requestByHash() {
+	if !d.hashes.hasWork || !d.canRequestByHash() {
+		return
+	}
+	canRequest := func(hash chain.Hash) bool { return d.canRequest(d.hashes.attempts[hash]) && d.IsMissing(hash) }
+	for _, p := range d.hashes.listHolders(d.IsMissing) {
+		if !d.canRequestByHash() {
+			return
+		}
+		if p.isWaiting() {
 			continue
 		}
-		canRequest := func(hash chain.Hash) bool { return d.canRequest(d.hashes.attempts[hash]) && d.IsMissing(hash) }
-		if hashes := p.wantedHashes.selectFirst(d.countPerBatch(d.window.size/4), canRequest); len(hashes) > 0 {
-			d.candidates = removeElement(d.candidates, p)
+		if hashes := p.wantedHashes.selectFirst(d.countPerBatch(d.window.size/2, FormWhole), canRequest); hashes != nil {
+			d.candidates.remove(p)
 			d.startRequest(p, &request{hashes: hashes, isAccepted: true})
 		}
 	}
+	d.hashes.hasWork = false
 }
 
 func (d *downloader) startRequest(p *peer, next *request) {
 	d.lastRequestID++
 	next.id = firstRequestID + d.lastRequestID
 	next.sentAt = d.now
+	next.size = (len(next.dealers) + len(next.hashes)) * d.getBodySize(next.form)
+	next.reservedSize = next.size
 	p.request = next
 	p.step = sourceRequested
 	d.waiting = append(d.waiting, p)
-	d.window.usedSize += d.getSize(next)
+	d.window.usedSize += next.size
 	d.addAttempts(next, attempts{activeCount: 1})
-	d.timer.ArmBy(d.computeDeadline(p))
+	d.timer.ArmBy(d.now + lateDelay)
 	if next.hashes != nil {
 		fetch := &wire.FetchRequest{Id: next.id}
 		for _, hash := range next.hashes {
@@ -388,6 +344,7 @@ func (d *downloader) startRequest(p *peer, next *request) {
 	d.dealerRequestCount++
 	status := d.queueStatus(p)
 	status.RequestId = next.id
+	status.RequestedForm = uint32(next.form)
 	for _, dealer := range next.dealers {
 		status.RequestedDealers = append(status.RequestedDealers, uint32(dealer))
 	}

@@ -27,7 +27,7 @@ const (
 	// maxBatchLength bounds the dealings in one request.
 	maxBatchLength = 256
 	// firstBatchSize bounds the first transfer between two members. Each next one may be twice as large.
-	firstBatchSize = 32 << 10
+	firstBatchSize = 64 << 10
 	// maxPushedSize bounds the bytes that a member receives unasked. It covers 170 members.
 	maxPushedSize = 2 << 20
 
@@ -37,12 +37,26 @@ const (
 	minGreetingInterval = time.Second
 )
 
+// Form says which bytes of a dealing are transferred. The values are those of SignedMessage.body_form.
+type Form uint32
+
+// A part is all that its recipient needs for its key, and the remainder makes it whole. Only a whole dealing can be served.
+const (
+	FormWhole Form = iota
+	FormPart
+	FormRemainder
+)
+
 // Config describes a ceremony. Members are identified by positions, from 1.
 type Config struct {
 	Self int
 	// PeerOrder is a secret permutation of all members.
 	PeerOrder   []int
 	DealingSize int
+	// PartSize is the approximate size of a part, and DealingSize minus that of a remainder. It is 0 if there are no parts.
+	PartSize int
+	// AcceptsParts lets this member fetch parts first, if its download is much slower than its peers'.
+	AcceptsParts bool
 	// MayHaveLegacyPeers means that a peer may lack DealingStatus. It then pushes its dealing, and expects a push.
 	MayHaveLegacyPeers bool
 	// IsMissing reports whether the dealing with a hash is worth fetching.
@@ -68,14 +82,14 @@ type Frame struct {
 type Transfer struct {
 	Recipients, Dealers []int
 	FetchID             uint64
+	Form                Form
 }
 
 // Batch describes a received MessageBatch.
 type Batch struct {
 	FetchID         uint64
 	UnansweredCount int
-	// DealingCount is the number of its dealings, of which NewCount were admitted.
-	DealingCount, NewCount int
+	DealingCount    int
 }
 
 // Exchange is not safe for concurrent use. The caller calls SetTime before each event, and Advance after it.
@@ -95,21 +109,13 @@ func New(config Config) *Exchange {
 		table.peers[member] = &peer{member: member}
 		table.orderIndexes[member] = index
 	}
-	return &Exchange{
-		table:      table,
-		advertiser: advertiser{peerTable: table},
-		uploader:   uploader{peerTable: table, window: newWindow(config.DealingSize)},
-		downloader: downloader{
-			missingTable: &missingTable{peerTable: table, dealings: make([]missingDealing, memberCount+1), excluded: newDealerSet(memberCount)},
-			window:       newWindow(config.DealingSize),
-			hashes:       hashTable{attempts: map[chain.Hash]attempts{}},
-		},
-	}
+	return &Exchange{table: table, advertiser: advertiser{peerTable: table}, uploader: newUploader(table), downloader: newDownloader(table)}
 }
 
 // SetTime sets the monotonic time, and the delay that this machine adds to a message, by which timeouts grow.
 func (e *Exchange) SetTime(now, localLatency time.Duration) {
 	e.table.now = now
+	e.downloader.admittedCount = 0
 	e.table.localLatency = localLatency
 }
 
@@ -129,13 +135,23 @@ func (e *Exchange) SetConnection(member int, isConnected bool) {
 	}
 }
 
-// AddDealing reports that this member holds a dealing of dealer, and can serve it.
+// AddDealing reports that this member holds a further whole dealing of dealer.
 func (e *Exchange) AddDealing(dealer int) {
+	e.downloader.admittedCount++
 	if !e.table.held.contains(dealer) {
 		e.downloader.addHeld(dealer)
 		e.advertiser.scheduleOffers()
 	}
 }
+
+// AddPart reports that this member holds its part of a dealing of dealer.
+func (e *Exchange) AddPart(dealer int) {
+	e.downloader.admittedCount++
+	e.downloader.addPart(dealer)
+}
+
+// HasParts reports whether this member holds only a part of some dealer's dealing.
+func (e *Exchange) HasParts() bool { return e.downloader.partCount > 0 }
 
 // Publish starts the delivery of this member's own dealing, after AddDealing.
 func (e *Exchange) Publish() { e.uploader.publish() }
@@ -167,12 +183,12 @@ func (e *Exchange) HandleStatus(sender int, status *wire.DealingStatus) error {
 	if p.held == nil {
 		e.advertiser.scheduleOffers()
 	}
-	e.downloader.handleHoldings(p, claimed, status.GetHasPendingPush())
+	e.downloader.handleStatus(p, claimed, status)
 	if status.GetIsAcknowledgement() {
 		e.uploader.handleAcknowledgement(p)
 	}
 	if len(requested) > 0 && !table.IsBacklogged(sender) {
-		e.uploader.queueUpload(p, requested, status.GetRequestId())
+		e.uploader.queueUpload(&upload{peer: p, dealers: requested, fetchID: status.GetRequestId(), form: Form(status.GetRequestedForm())})
 	}
 	if status.GetIsGreeting() && table.now >= p.nextGreetingAt {
 		// The peer dropped this member's own greeting if it lacked the announcement then.
@@ -186,6 +202,9 @@ func (e *Exchange) decodeRequest(status *wire.DealingStatus) (dealers []int, _ e
 	requested, memberCount := status.GetRequestedDealers(), len(e.table.PeerOrder)
 	if len(requested) > 0 && (len(requested) > maxBatchLength || status.GetRequestId() == 0) {
 		return nil, fmt.Errorf("request %d names %d dealers, expected an id and at most %d", status.GetRequestId(), len(requested), maxBatchLength)
+	}
+	if form := Form(status.GetRequestedForm()); form > FormRemainder || (form != FormWhole && e.table.PartSize == 0) {
+		return nil, fmt.Errorf("requested_form %d does not exist in this ceremony", form)
 	}
 	for _, dealer := range requested {
 		if dealer == 0 || dealer > uint32(memberCount) {
@@ -209,7 +228,7 @@ func (e *Exchange) measureDelays(p *peer, status *wire.DealingStatus) {
 	}
 }
 
-// HandleBatch takes every batch of another member, after AddDealing for its new dealings.
+// HandleBatch takes every batch of another member, after AddDealing or AddPart for what was admitted.
 func (e *Exchange) HandleBatch(sender int, batch Batch) {
 	if p := e.table.peers[sender]; p.isConnected {
 		e.downloader.handleBatch(p, batch)

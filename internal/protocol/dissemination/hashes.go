@@ -99,11 +99,13 @@ func (t *hashTable) listHolders(isMissing func(chain.Hash) bool) []*peer {
 }
 
 func (t *hashTable) addAttempts(hashes []chain.Hash, change attempts) {
+	// Any request that ends or is hedged may free a holder, a hash or the window.
+	t.hasWork = t.hasWork || change.activeCount <= 0
 	for _, hash := range hashes {
 		current := t.attempts[hash]
 		current.add(change)
 		t.activeCount += change.activeCount
-		if current.activeCount == 0 && change.timeoutCount == 0 {
+		if current.activeCount == 0 && change.lateCount == 0 {
 			delete(t.attempts, hash)
 		} else {
 			t.attempts[hash] = current

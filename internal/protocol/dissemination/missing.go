@@ -1,13 +1,23 @@
 package dissemination
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/tuvara-chain/tuvara/internal/timing"
 )
 
-// pushTimeout is how long after the last pushed dealing a member stops waiting for the others.
-const pushTimeout = 300 * time.Millisecond
+const (
+	// A member waits pushTimeout for a push that another member has already received. If its own link is congested, it waits until
+	// no push has arrived for congestedPushTimeout.
+	pushTimeout          = 100 * time.Millisecond
+	congestedPushTimeout = 2 * time.Second
+	// maxHedgedCount bounds the dealings for which a member asks a second holder before the first has timed out.
+	maxHedgedCount = 16
+	// The budget for duplicates is baseDuplicateSize, and the new bytes divided by duplicateDivisor.
+	baseDuplicateSize, duplicateDivisor = 128 << 10, 8
+)
 
 // pushState says whether a dealing may still arrive unasked.
 type pushState uint8
@@ -19,20 +29,31 @@ const (
 	pushNotExpected
 )
 
+// downloadPhase says in which form this member requests dealings. It never goes back.
+type downloadPhase uint8
+
+const (
+	fetchingWholes downloadPhase = iota
+	// fetchingParts leaves the remainders for later.
+	fetchingParts
+	fetchingRemainders
+)
+
 // missingDealing is the state of the download of one dealer's first dealing.
 type missingDealing struct {
-	push pushState
+	push    pushState
+	hasPart bool
 	// claimCount is the number of credible peers that claim to hold it.
 	claimCount int
 	attempts
 }
 
-// attempts counts the requests for one dealing that are in flight, and those that timed out.
-type attempts struct{ activeCount, timeoutCount int }
+// attempts counts the requests for one dealing that are in flight, and how often one was hedged or timed out.
+type attempts struct{ activeCount, lateCount int }
 
 func (a *attempts) add(change attempts) {
 	a.activeCount += change.activeCount
-	a.timeoutCount += change.timeoutCount
+	a.lateCount += change.lateCount
 }
 
 // missingTable knows which dealings can be obtained, and which of them may be requested now.
@@ -40,32 +61,47 @@ type missingTable struct {
 	*peerTable
 	// dealings is indexed by position.
 	dealings []missingDealing
-	// excluded holds the dealers whose dealings are held, or on their way.
-	excluded        dealerSet
-	obtainableCount int
-	pushTimer       timing.Deadline
+	// excluded holds the dealers whose dealings are held, on their way, or left for later.
+	excluded dealerSet
 	// hasNewlyRequestable means that a dealer has left excluded.
 	hasNewlyRequestable bool
+	obtainableCount     int
+
+	phase downloadPhase
+	// partCount is the number of dealings with hasPart.
+	partCount int
+
+	pushTimer  timing.Deadline
+	lastPushAt time.Duration
 
 	// newSize and duplicateSize are the bytes of the dealings that have arrived.
 	newSize, duplicateSize int
 }
 
-// hasDuplicateBudget reports whether this member may ask several peers for one dealing, and keep its timeouts short.
-func (t *missingTable) hasDuplicateBudget() bool {
-	return t.duplicateSize < initialWindowSize+t.newSize/8
+// countSpentBudgets returns how many times the duplicates have used up their budget.
+func (t *missingTable) countSpentBudgets() int {
+	return t.duplicateSize / (baseDuplicateSize + t.newSize/duplicateDivisor)
 }
 
-// canRequest permits one request at a time. If they keep timing out, their number doubles with each timeout, so that f
-// silent peers cost log f timeouts.
+// canHedge reports whether so few dealings remain that a second request for each is cheap.
+func (t *missingTable) canHedge() bool {
+	return t.obtainableCount <= maxHedgedCount && t.countSpentBudgets() == 0
+}
+
+// canRequest permits one request at a time. From the second late one on, each permits one more, so f silent peers cost log f
+// timeouts.
 func (t *missingTable) canRequest(current attempts) bool {
-	return current.activeCount == 0 || (current.activeCount < current.timeoutCount && t.hasDuplicateBudget())
+	if t.canHedge() {
+		return current.activeCount <= current.lateCount
+	}
+	return current.activeCount < max(1, current.lateCount)
 }
 
 func (t *missingTable) updateExclusion(dealer int) {
 	dealing := &t.dealings[dealer]
+	isDeferred := dealing.push == pushAwaited || (dealing.hasPart && t.phase != fetchingRemainders)
 	switch {
-	case t.held.contains(dealer) || dealing.push == pushAwaited || !t.canRequest(dealing.attempts):
+	case t.held.contains(dealer) || isDeferred || !t.canRequest(dealing.attempts):
 		t.excluded.add(dealer)
 	case t.excluded.contains(dealer):
 		t.excluded.remove(dealer)
@@ -82,9 +118,66 @@ func (t *missingTable) addHeld(dealer int) {
 	if t.isObtainable(dealer) {
 		t.obtainableCount--
 	}
+	if t.dealings[dealer].hasPart {
+		t.dealings[dealer].hasPart = false
+		t.partCount--
+	}
 	t.held.add(dealer)
 	t.heldCount++
 	t.updateExclusion(dealer)
+}
+
+func (t *missingTable) addPart(dealer int) {
+	if !t.held.contains(dealer) && !t.dealings[dealer].hasPart {
+		t.dealings[dealer].hasPart = true
+		t.partCount++
+		t.updateExclusion(dealer)
+	}
+}
+
+// selectForm returns what to request of a dealer's dealing.
+func (t *missingTable) selectForm(dealer int) Form {
+	switch {
+	case t.dealings[dealer].hasPart:
+		return FormRemainder
+	case t.phase != fetchingWholes && t.AcceptsParts && dealer != t.Self:
+		return FormPart
+	default:
+		return FormWhole
+	}
+}
+
+// selectDealers returns about size bytes of a source's dealings, all in one form. It prefers those with the fewest known
+// holders, so that each soon has many. Ties differ between members.
+func (t *missingTable) selectDealers(p *peer, size int) []int {
+	limit := t.countPerBatch(size, FormWhole)
+	if t.phase != fetchingWholes {
+		limit = t.countPerBatch(size, FormPart)
+	}
+	compareUrgency := func(a, b int) int {
+		return cmp.Or(cmp.Compare(t.selectForm(a), t.selectForm(b)), t.dealings[a].claimCount-t.dealings[b].claimCount, t.orderIndexes[a]-t.orderIndexes[b])
+	}
+	var dealers []int
+	for dealer := range p.held.iterateDifference(t.excluded) {
+		if len(dealers) < limit || compareUrgency(dealer, dealers[limit-1]) < 0 {
+			dealers = dealers[:min(len(dealers), limit-1)]
+			index, _ := slices.BinarySearchFunc(dealers, dealer, compareUrgency)
+			dealers = slices.Insert(dealers, index, dealer)
+		}
+	}
+	if len(dealers) == 0 {
+		return nil
+	}
+	form := t.selectForm(dealers[0])
+	dealers = slices.DeleteFunc(dealers, func(dealer int) bool { return t.selectForm(dealer) != form })
+	return dealers[:min(len(dealers), t.countPerBatch(size, form))]
+}
+
+func (t *missingTable) startRemainders() {
+	t.phase = fetchingRemainders
+	for dealer := range t.excluded.iterateDifference(t.held) {
+		t.updateExclusion(dealer)
+	}
 }
 
 // addClaim takes a change of 1 or -1.
@@ -98,8 +191,33 @@ func (t *missingTable) addClaim(dealer, change int) {
 	}
 }
 
-// addClaims adds or removes all claims of a peer.
-func (t *missingTable) addClaims(p *peer, change int) {
+// addHoldings takes what a peer claims to hold. Its claims only grow.
+func (t *missingTable) addHoldings(p *peer, claimed dealerSet) {
+	if p.held == nil {
+		p.held = newDealerSet(len(t.PeerOrder))
+	}
+	for dealer := range claimed.iterateDifference(p.held) {
+		if t.held.contains(dealer) {
+			continue
+		}
+		t.awaitPush(dealer)
+		if p.isCredible() {
+			t.addClaim(dealer, 1)
+		}
+	}
+	p.held.addAll(claimed)
+}
+
+func (t *missingTable) setPenalty(p *peer, penalty int) {
+	wasCredible := p.isCredible()
+	p.penalty = penalty
+	if wasCredible == p.isCredible() {
+		return
+	}
+	change := 1
+	if wasCredible {
+		change = -1
+	}
 	for dealer := range p.held.iterateDifference(t.held) {
 		t.addClaim(dealer, change)
 	}
@@ -114,7 +232,7 @@ func (t *missingTable) awaitPush(dealer int) {
 	if p := t.peers[dealer]; p.isConnected && (t.isPushCommittee() || t.isLegacy(p)) {
 		t.dealings[dealer].push = pushAwaited
 		t.updateExclusion(dealer)
-		t.restartPushTimer()
+		t.pushTimer.ArmBy(t.now + pushTimeout + t.localLatency)
 	}
 }
 
@@ -123,15 +241,12 @@ func (t *missingTable) stopAwaitingPush(dealer int) {
 	t.updateExclusion(dealer)
 }
 
-func (t *missingTable) restartPushTimer() {
-	t.pushTimer = timing.NewDeadline(t.now + pushTimeout + t.localLatency)
-}
-
-func (t *missingTable) expirePushes() {
-	if !t.pushTimer.IsDue(t.now) {
+func (t *missingTable) expirePushes(isCongested bool) {
+	t.pushTimer.Stop()
+	if (isCongested || t.countSpentBudgets() > 0) && t.now < t.lastPushAt+congestedPushTimeout {
+		t.pushTimer.ArmBy(t.now + pushTimeout)
 		return
 	}
-	t.pushTimer.Stop()
 	for dealer := range t.excluded.iterateDifference(t.held) {
 		t.stopAwaitingPush(dealer)
 	}

@@ -43,6 +43,8 @@ type peerTable struct {
 	now, localLatency time.Duration
 	held              dealerSet
 	heldCount         int
+	// totalServedCount is the number of dealings sent to all peers.
+	totalServedCount int
 	// peers is indexed by position. A new connection has a new peer.
 	peers []*peer
 	// orderIndexes holds each position's index in PeerOrder.
@@ -59,9 +61,13 @@ func (t *peerTable) isLegacy(p *peer) bool { return t.MayHaveLegacyPeers && p.he
 // isPushCommittee reports whether the dealings are so small that each dealer sends its own unasked, which saves a round trip.
 func (t *peerTable) isPushCommittee() bool { return len(t.PeerOrder)*t.DealingSize <= maxPushedSize }
 
-// countPerBatch returns how many dealings fit into size bytes and one frame, and at least 1.
-func (t *peerTable) countPerBatch(size int) int {
-	return max(1, min(min(size, MaxBatchSize)/t.DealingSize, maxBatchLength))
+func (t *peerTable) getBodySize(form Form) int {
+	return [...]int{FormWhole: t.DealingSize, FormPart: t.PartSize, FormRemainder: t.DealingSize - t.PartSize}[form]
+}
+
+// countPerBatch returns how many dealings of a form fit into size bytes and one frame, and at least 1.
+func (t *peerTable) countPerBatch(size int, form Form) int {
+	return max(1, min(min(size, MaxBatchSize)/t.getBodySize(form), maxBatchLength))
 }
 
 // queueStatus returns the status that the current event sends to a peer.
@@ -87,6 +93,7 @@ func (t *peerTable) takeOutput() Output {
 		p.status = nil
 		status.HeldDealers = heldDealers
 		status.SentAt = uint64(t.now.Microseconds())
+		status.ServedCount = uint32(t.totalServedCount)
 		status.HasPendingPush = p.hasPendingPush
 		if p.hasUnreportedDelay && t.now-p.delay.updatedAt < maxReportAge {
 			status.QueueDelay = proto.Uint32(uint32(min(p.unreportedDelay.Microseconds(), math.MaxUint32)))

@@ -11,6 +11,10 @@ import (
 const (
 	// maxUploadWait is how long a request waits for the window. It is then refused, so that its sender asks another holder.
 	maxUploadWait = 150 * time.Millisecond
+	// maxPushWait applies to a push on an idle link, where the window needs one or two round trips to grow.
+	maxPushWait = 400 * time.Millisecond
+	// pushIdleGain lets the acknowledgements of the first window release most of the other pushes.
+	pushIdleGain = 4
 	// A connection gets at most servedPerMember dealings for each member.
 	servedPerMember = 2
 )
@@ -18,9 +22,9 @@ const (
 // recipientState is the part of a peer that the uploader owns.
 type recipientState struct {
 	// queuedUpload waits for the window, and sentUpload for its acknowledgement. Either may be nil.
-	queuedUpload, sentUpload       *upload
-	servedCount, acknowledgedCount int
-	hasPendingPush                 bool
+	queuedUpload, sentUpload      *upload
+	servedCount, acknowledgedSize int
+	hasPendingPush                bool
 }
 
 // upload is the answer to a request, or with the fetchID 0 a push.
@@ -28,6 +32,7 @@ type upload struct {
 	peer    *peer
 	dealers []int
 	fetchID uint64
+	form    Form
 	// startedAt is when the upload was queued, and later when it was sent.
 	startedAt time.Duration
 }
@@ -41,6 +46,14 @@ type uploader struct {
 	timer        timing.Deadline
 }
 
+func newUploader(table *peerTable) uploader {
+	idleGain := 1
+	if table.isPushCommittee() {
+		idleGain = pushIdleGain
+	}
+	return uploader{peerTable: table, window: newWindow(table.DealingSize, idleGain)}
+}
+
 // publish sends this member's dealing to the peers that expect a push, and announces it to the others.
 func (u *uploader) publish() {
 	var legacyMembers []int
@@ -52,7 +65,7 @@ func (u *uploader) publish() {
 			legacyMembers = append(legacyMembers, member)
 			p.hasPendingPush = true
 		case u.isPushCommittee() && p.queuedUpload == nil:
-			u.queueUpload(p, []int{u.Self}, 0)
+			u.queueUpload(&upload{peer: p, dealers: []int{u.Self}})
 			p.hasPendingPush = true
 		default:
 			u.queueStatus(p)
@@ -64,10 +77,11 @@ func (u *uploader) publish() {
 }
 
 // queueUpload replaces what is queued for a peer.
-func (u *uploader) queueUpload(p *peer, dealers []int, fetchID uint64) {
-	u.removeQueued(p)
-	p.queuedUpload = &upload{peer: p, dealers: dealers, fetchID: fetchID, startedAt: u.now}
-	u.queued = append(u.queued, p.queuedUpload)
+func (u *uploader) queueUpload(next *upload) {
+	u.removeQueued(next.peer)
+	next.startedAt = u.now
+	next.peer.queuedUpload = next
+	u.queued = append(u.queued, next)
 }
 
 func (u *uploader) removeQueued(p *peer) {
@@ -86,7 +100,7 @@ func (u *uploader) handleAcknowledgement(p *peer) {
 		p.hasPendingPush = false
 	}
 	if sent := p.sentUpload; sent != nil {
-		p.acknowledgedCount += len(sent.dealers)
+		p.acknowledgedSize += u.getSize(sent)
 		u.window.latencies.add(u.now - sent.startedAt)
 		u.window.adjust(u.getSize(sent), u.now-sent.startedAt)
 		u.removeSent(p)
@@ -101,7 +115,7 @@ func (u *uploader) removeSent(p *peer) {
 	}
 }
 
-func (u *uploader) getSize(sent *upload) int { return len(sent.dealers) * u.DealingSize }
+func (u *uploader) getSize(sent *upload) int { return len(sent.dealers) * u.getBodySize(sent.form) }
 
 func (u *uploader) isBusy() bool { return !u.window.hasRoom() }
 
@@ -120,7 +134,11 @@ func (u *uploader) advance() {
 }
 
 func (u *uploader) getRefusalTime() time.Duration {
-	return u.queued[0].startedAt + maxUploadWait + u.localLatency
+	first := u.queued[0]
+	if first.fetchID == 0 && !u.window.isCongested() {
+		return first.startedAt + maxPushWait + u.localLatency
+	}
+	return first.startedAt + maxUploadWait + u.localLatency
 }
 
 // expireUploads treats an upload without an acknowledgement as complete, so that silent peers cannot hold an idle link's window.
@@ -147,17 +165,19 @@ func (u *uploader) startUpload(next *upload) {
 	u.removeSent(p)
 	u.queueStatus(p)
 	// A peer that acknowledges nothing gets little of the window.
-	limit := min(u.countPerBatch(u.window.size/4), u.countPerBatch(firstBatchSize)+2*p.acknowledgedCount, servedPerMember*len(u.PeerOrder)-p.servedCount)
+	limit := u.countPerBatch(min(u.window.size/2, firstBatchSize+2*p.acknowledgedSize), next.form)
+	limit = min(limit, servedPerMember*len(u.PeerOrder)-p.servedCount)
 	next.dealers = slices.DeleteFunc(next.dealers, func(dealer int) bool { return !u.held.contains(dealer) || p.holds(dealer) })
 	next.dealers = next.dealers[:min(len(next.dealers), limit)]
 	if next.fetchID != 0 || len(next.dealers) > 0 {
-		u.output.Transfers = append(u.output.Transfers, Transfer{Recipients: []int{p.member}, Dealers: next.dealers, FetchID: next.fetchID})
+		u.output.Transfers = append(u.output.Transfers, Transfer{Recipients: []int{p.member}, Dealers: next.dealers, FetchID: next.fetchID, Form: next.form})
 	}
 	if len(next.dealers) == 0 {
 		return
 	}
 	next.startedAt = u.now
 	p.sentUpload = next
+	u.totalServedCount += len(next.dealers)
 	p.servedCount += len(next.dealers)
 	p.hasPendingPush = p.hasPendingPush || next.fetchID == 0
 	u.sent = append(u.sent, next)

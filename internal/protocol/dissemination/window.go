@@ -11,8 +11,8 @@ const (
 	targetQueueDelay = 40 * time.Millisecond
 	// idleQueueDelay is a queue delay that shows an idle link.
 	idleQueueDelay = 10 * time.Millisecond
-	// initialWindowSize fills a link of 25 Mbit/s for one round trip of 160 ms.
-	initialWindowSize = 512 << 10
+	// initialWindowSize is the burst before anything is measured: 40 ms at 25 Mbit/s.
+	initialWindowSize = 128 << 10
 	minWindowSize     = 32 << 10
 	// minControlLatency limits the gain of the control loop if the peers are near.
 	minControlLatency = 100 * time.Millisecond
@@ -55,25 +55,32 @@ func (r *sampleRing) getRanked(rank int) time.Duration {
 // at the other end. So the estimate is a low quantile of the samples from several peers.
 type window struct {
 	size, usedSize, minSize int
-	queueDelays, latencies  sampleRing
+	// idleGain is the growth for each byte that an idle link has carried.
+	idleGain               int
+	queueDelays, latencies sampleRing
 }
 
-func newWindow(dealingSize int) window {
+func newWindow(dealingSize, idleGain int) window {
 	minSize := max(minWindowSize, 2*dealingSize)
-	return window{size: max(initialWindowSize, minSize), minSize: minSize}
+	return window{size: max(initialWindowSize, minSize), minSize: minSize, idleGain: idleGain}
 }
 
 func (w *window) hasRoom() bool { return w.usedSize < w.size }
 
+func (w *window) getQueueDelay() time.Duration { return w.queueDelays.getRanked(sampleCount / 4) }
+
+// isCongested reports whether this direction of the link limits the transfers.
+func (w *window) isCongested() bool { return w.getQueueDelay() > idleQueueDelay }
+
 func (w *window) getMedianLatency() time.Duration { return w.latencies.getRanked(sampleCount / 2) }
 
 // adjust resizes the window after a transfer of size bytes, before those are released. A window's worth of transfers changes
-// the queue by about its distance from the target, and at most doubles or halves the window.
+// the queue by about its distance from the target, and at most halves the window.
 func (w *window) adjust(size int, latency time.Duration) {
-	queueDelay := w.queueDelays.getRanked(sampleCount / 4)
-	change := size
+	queueDelay := w.getQueueDelay()
+	change := size * w.idleGain
 	if queueDelay > idleQueueDelay {
-		scale := max(w.getMedianLatency(), minControlLatency)
+		scale := min(max(w.getMedianLatency(), minControlLatency), longRoundTrip)
 		change = int(int64(size) * int64(max(targetQueueDelay-queueDelay, -scale/2)) / int64(scale))
 	}
 	if change < 0 || (2*w.usedSize >= w.size && latency < maxGrowthLatency) {

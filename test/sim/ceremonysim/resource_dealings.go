@@ -32,8 +32,14 @@ func (p *participant) replaceBodies(messages []*ceremony.Message) {
 		}
 		messagesByHash := reflect.ValueOf(p.machine).Elem().FieldByName("transcript").Elem().FieldByName("byKey")
 		if held := messagesByHash.MapIndex(reflect.ValueOf(p.ledger.bySignature[message.Signature].Hash)); held.IsValid() {
-			(*ceremony.Message)(held.UnsafePointer()).Body = p.sharedDealing.body
+			p.sharedDealing.replaceBody((*ceremony.Message)(held.UnsafePointer()))
 		}
+	}
+}
+
+func (d *sharedDealing) replaceBody(message *ceremony.Message) {
+	if message.Kind == ceremony.KindDealing && message.Form == ceremony.FormWhole {
+		message.Body = d.body
 	}
 }
 
@@ -43,9 +49,7 @@ func (d *sharedDealing) compactPacket(decoded packet) packet {
 		return decoded
 	}
 	for _, message := range decoded.messages {
-		if message.Kind == ceremony.KindDealing {
-			message.Body = d.body
-		}
+		d.replaceBody(message)
 	}
 	decoded.omittedSize = len(decoded.frame.GetBatch().GetMessages())
 	decoded.frame.GetBatch().Messages = nil

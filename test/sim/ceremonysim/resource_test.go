@@ -27,16 +27,21 @@ const fastLinkMegabits = 1000
 type loadScenario func(*simulation)
 
 var loadScenarios = map[string]loadScenario{
-	"healthy":         func(*simulation) {},
-	"one_core":        shareCores(1),
-	"two_cores":       shareCores(2),
-	"four_cores":      shareCores(4),
-	"uplinks_2":       limitLinks(1, 2, fastLinkMegabits),
-	"uplinks_5":       limitLinks(1, 5, fastLinkMegabits),
-	"thin_links":      combineScenarios(useSeparateMachines, limitLinks(4, 25, 25)),
-	"thin_uplinks":    combineScenarios(useSeparateMachines, limitLinks(4, 10, fastLinkMegabits)),
-	"thin_links_stop": combineScenarios(useSeparateMachines, limitLinks(4, 25, 25), stopThird),
-	"power_loss":      combineScenarios(useSeparateMachines, cutPower),
+	"healthy":              func(*simulation) {},
+	"one_core":             shareCores(1),
+	"two_cores":            shareCores(2),
+	"four_cores":           shareCores(4),
+	"uplinks_2":            limitLinks(1, 2, fastLinkMegabits),
+	"uplinks_5":            limitLinks(1, 5, fastLinkMegabits),
+	"thin_links":           combineScenarios(useSeparateMachines, limitLinks(4, 25, 25)),
+	"thin_uplinks":         combineScenarios(useSeparateMachines, limitLinks(4, 10, fastLinkMegabits)),
+	"thin_links_stop":      combineScenarios(useSeparateMachines, limitLinks(4, 25, 25), stopThird),
+	"shared_links":         combineScenarios(useSeparateMachines, shareThinLinks),
+	"shared_links_stop":    combineScenarios(useSeparateMachines, shareThinLinks, stopThird),
+	"shared_links_restart": combineScenarios(useSeparateMachines, shareThinLinks, cutPower),
+	"packet_loss":          combineScenarios(useSeparateMachines, func(s *simulation) { s.network.Conditions.LossRate = 0.01 }),
+	"regions":              useSeparateMachines,
+	"power_loss":           combineScenarios(useSeparateMachines, cutPower),
 }
 
 func combineScenarios(scenarios ...loadScenario) loadScenario {
@@ -75,6 +80,19 @@ func limitLinks(interval, uplinkMegabits, downlinkMegabits int) loadScenario {
 	}
 }
 
+// shareThinLinks puts a quarter of the members on machines where eight share 200 Mbit/s each way.
+func shareThinLinks(s *simulation) {
+	const membersPerMachine, megabitsPerMember = 8, 25
+	for machine := range slices.Chunk(s.drawMembers(s.memberCount/4), membersPerMachine) {
+		megabits := len(machine) * megabitsPerMember
+		uplink, downlink := sim.NewLink(s.Scheduler, megabits), sim.NewLink(s.Scheduler, megabits)
+		for _, member := range machine {
+			hardware := s.getNode(member).hardware
+			hardware.Uplink, hardware.Downlink = uplink, downlink
+		}
+	}
+}
+
 // runAmidDealings calls inject when the members have read half of the dealings, on average.
 func (s *simulation) runAmidDealings(inject func()) {
 	receivedSize := 0
@@ -106,10 +124,11 @@ func cutPower(s *simulation) {
 	})
 }
 
-func newLoadSimulation(seed uint64, memberCount int, scenario loadScenario) *simulation {
+func newLoadSimulation(seed uint64, protocolVersion uint32, memberCount int, scenario loadScenario) *simulation {
 	timing := defaultTiming
 	timing.burn, timing.commitLatency, timing.leadTime = 0, 3*time.Millisecond, defaultLeadTime+time.Duration(memberCount)*meshTimePerMember
-	s := newTimedSimulation(seed, committeeSpec{protocolVersion: chain.ProtocolVersion2, memberCount: memberCount, timeout: fullTimeout}, timing, sim.Counters{})
+	spec := committeeSpec{protocolVersion: protocolVersion, memberCount: memberCount, timeout: fullTimeout}
+	s := newTimedSimulation(seed, spec, timing, sim.Counters{})
 	s.shareDealing()
 	for _, n := range s.nodes {
 		endpoint := sim.Endpoint{Address: n.address, Uplink: sim.NewLink(s.Scheduler, fastLinkMegabits), Downlink: sim.NewLink(s.Scheduler, fastLinkMegabits)}
@@ -195,7 +214,7 @@ func TestMeasureLoad(t *testing.T) {
 	for _, name := range slices.Sorted(maps.Keys(loadScenarios)) {
 		t.Run(name, func(t *testing.T) {
 			sim.RunSeeds(t, sim.SeedRange{Count: 1}, func(seed uint64, _ sim.Counters) error {
-				s := newLoadSimulation(seed, *loadSizeFlag, loadScenarios[name])
+				s := newLoadSimulation(seed, cmp.Or(uint32(*versionFlag), chain.ProtocolVersion3), *loadSizeFlag, loadScenarios[name])
 				steps := recordTimeline(s)
 				result := s.measureLoad(*loadLimitFlag, func() { t.Log(s.describeProgress()) })
 				t.Log(steps)
@@ -212,7 +231,7 @@ func TestHardwareLimitsTimeToKey(t *testing.T) {
 	for name, scenario := range map[string]loadScenario{"uplinks": limitLinks(1, 1, fastLinkMegabits), "cores": shareCores(1)} {
 		t.Run(name, func(t *testing.T) {
 			sim.RunSeeds(t, sim.SeedRange{Count: 2}, func(seed uint64, _ sim.Counters) error {
-				s := newLoadSimulation(seed, memberCount, scenario)
+				s := newLoadSimulation(seed, chain.ProtocolVersion2, memberCount, scenario)
 				limit := time.Duration(s.quorum*s.quorum) * checkCost
 				if name == "uplinks" {
 					limit = time.Duration((s.quorum-1)*s.session.DealingSize()*8) * time.Microsecond
@@ -233,7 +252,7 @@ func TestPowerLossOfAllMembersEndsInKey(t *testing.T) {
 		memberCount = 150
 	}
 	sim.RunSeeds(t, sim.SeedRange{Count: 2}, func(seed uint64, _ sim.Counters) error {
-		s := newLoadSimulation(seed, memberCount, loadScenarios["power_loss"])
+		s := newLoadSimulation(seed, chain.ProtocolVersion2, memberCount, loadScenarios["power_loss"])
 		s.requireSuccess()
 		return cmp.Or(s.violation, s.counters.RequireCoverage(1, pathCatchUp))
 	})

@@ -8,6 +8,7 @@ import (
 	"github.com/tuvara-chain/tuvara/test/sim"
 )
 
+var partsFlag = flag.Bool("sim.parts", true, "let members fetch parts first")
 var measureFlag = flag.Bool("sim.measure", false, "run TestMeasure, which prints the rows of docs/dissemination.md")
 
 var (

@@ -23,6 +23,7 @@ type frame struct {
 	status  *wire.DealingStatus
 	dealers []int
 	fetchID uint64
+	form    dissemination.Form
 	size    int
 }
 
@@ -33,18 +34,18 @@ type member struct {
 	endpoint sim.Endpoint
 	isThin   bool
 	exchange *dissemination.Exchange
-	// held and streams are indexed by position. A stream is nil without a connection.
-	held    []bool
-	streams []*stream
-	timer   *sim.Event
-	wakeAt  timing.Deadline
+	// held, hasPart and streams are indexed by position. A stream is nil without a connection.
+	held, hasPart []bool
+	streams       []*stream
+	timer         *sim.Event
+	wakeAt        timing.Deadline
 
 	isStopped bool
 	// intercept is nil for an honest member. Otherwise it takes the place of write.
 	intercept func(recipient int, outgoing frame)
 
-	// arrivalTimes holds when each dealing arrived, by position.
-	arrivalTimes                                                []time.Duration
+	// usableAt is when the last dealing arrived in any form, and completedAt when the last became whole.
+	usableAt, completedAt                                       time.Duration
 	sentSize, receivedSize, lackedSize, frameCount, closedCount int
 }
 
@@ -62,11 +63,12 @@ func (s *simulation) newMember(position int) *member {
 	}
 	m := &member{
 		simulation: s, position: position,
-		held: make([]bool, s.memberCount+1), streams: make([]*stream, s.memberCount+1), arrivalTimes: make([]time.Duration, s.memberCount+1),
+		held: make([]bool, s.memberCount+1), streams: make([]*stream, s.memberCount+1), hasPart: make([]bool, s.memberCount+1),
 		endpoint: sim.Endpoint{Address: position, Uplink: sim.NewLink(s.Scheduler, fastMegabits), Downlink: sim.NewLink(s.Scheduler, fastMegabits)},
 	}
 	m.exchange = dissemination.New(dissemination.Config{
-		Self: position, PeerOrder: order, DealingSize: s.dealingSize,
+		Self: position, PeerOrder: order, DealingSize: s.bodySizes[dissemination.FormWhole],
+		PartSize: s.bodySizes[dissemination.FormPart], AcceptsParts: *partsFlag,
 		IsMissing: func(chain.Hash) bool { return false }, IsBacklogged: func(int) bool { return false },
 	})
 	return m
@@ -87,7 +89,7 @@ func (m *member) runEvent(event func()) {
 		m.send(small.Recipient, frame{status: small.Frame.GetDealingStatus()})
 	}
 	for _, transfer := range output.Transfers {
-		m.send(transfer.Recipients[0], frame{dealers: transfer.Dealers, fetchID: transfer.FetchID})
+		m.send(transfer.Recipients[0], frame{dealers: transfer.Dealers, fetchID: transfer.FetchID, form: transfer.Form})
 	}
 	var wakeAt timing.Deadline
 	m.exchange.AddDeadlines(&wakeAt)
@@ -116,7 +118,7 @@ func (m *member) write(recipient int, outgoing frame) {
 	if s == nil {
 		return
 	}
-	outgoing.size = frameOverhead + proto.Size(outgoing.status) + len(outgoing.dealers)*(m.dealingSize+messageOverhead)
+	outgoing.size = frameOverhead + proto.Size(outgoing.status) + len(outgoing.dealers)*(m.bodySizes[outgoing.form]+messageOverhead)
 	m.sentSize += outgoing.size
 	m.frameCount++
 	s.inTransit = append(s.inTransit, outgoing)
@@ -125,7 +127,10 @@ func (m *member) write(recipient int, outgoing frame) {
 
 func (m *member) addDealing(dealer int) {
 	m.held[dealer] = true
-	m.arrivalTimes[dealer] = m.Elapsed()
+	m.completedAt = m.Elapsed()
+	if !m.hasPart[dealer] {
+		m.usableAt = m.Elapsed()
+	}
 	m.exchange.AddDealing(dealer)
 }
 
@@ -139,10 +144,15 @@ func (m *member) receive(sender int, incoming frame) {
 	}
 	batch := dissemination.Batch{FetchID: incoming.fetchID, DealingCount: len(incoming.dealers)}
 	for _, dealer := range incoming.dealers {
-		if !m.held[dealer] {
+		switch {
+		case m.held[dealer]:
+		case incoming.form != dissemination.FormPart:
 			m.addDealing(dealer)
-			m.lackedSize += m.dealingSize
-			batch.NewCount++
+			m.lackedSize += m.bodySizes[dissemination.FormWhole]
+		case !m.hasPart[dealer]:
+			m.hasPart[dealer] = true
+			m.usableAt = m.Elapsed()
+			m.exchange.AddPart(dealer)
 		}
 	}
 	m.exchange.HandleBatch(sender, batch)

@@ -11,6 +11,8 @@ import (
 
 const (
 	fastMegabits = 1000
+	// packedPercent is the size of a part, relative to its header.
+	packedPercent = 71
 	// startTime leaves the mesh the time to form.
 	startTime = 10 * time.Second
 	timeLimit = time.Minute
@@ -18,8 +20,10 @@ const (
 
 type simulation struct {
 	*sim.Scheduler
-	network                  *sim.Network
-	memberCount, dealingSize int
+	network     *sim.Network
+	memberCount int
+	// bodySizes is indexed by form.
+	bodySizes [3]int
 	// members holds position i at index i-1.
 	members []*member
 	// canConnect and meshStart describe the mesh, which forms within meshDuration.
@@ -31,8 +35,10 @@ type simulation struct {
 type scenario func(*simulation)
 
 func newSimulation(seed uint64, memberCount int, scenarios ...scenario) *simulation {
+	threshold := memberCount - 2*((memberCount-1)/3)
+	wholeSize, headerSize := layout.DealingSize(threshold, memberCount), layout.DealingSize(threshold, 0)
 	s := &simulation{
-		Scheduler: sim.NewScheduler(seed), memberCount: memberCount, dealingSize: layout.DealingSize(memberCount-2*((memberCount-1)/3), memberCount),
+		Scheduler: sim.NewScheduler(seed), memberCount: memberCount, bodySizes: [3]int{wholeSize, headerSize * packedPercent / 100, wholeSize - headerSize},
 		canConnect: func(_, _ *member) bool { return true }, meshDuration: time.Duration(memberCount) * 4 * time.Millisecond,
 	}
 	s.network = sim.NewNetwork(s.Scheduler, sim.Conditions{MinDelay: time.Millisecond, MaxDelay: 3 * time.Millisecond})
@@ -103,7 +109,8 @@ func (s samples) getQuantile(fraction float64) float64 {
 type result struct {
 	isComplete bool
 	// seconds is when a member held all dealings that any live one holds. fastSeconds omits the members on thin links.
-	seconds, fastSeconds                      samples
+	// usableSeconds is when it held at least its part of each.
+	seconds, fastSeconds, usableSeconds       samples
 	sentMegabytes, receivedRatio, frameCounts samples
 	closedCount                               int
 	// The queues of the thin links are sampled in milliseconds, until the last member has finished.
@@ -128,7 +135,8 @@ func (s *simulation) run() (r result) {
 	// Duplicates and offers that follow the last dealing count too.
 	s.RunFor(15 * time.Second)
 	for _, m := range s.listLive() {
-		seconds := (slices.Max(m.arrivalTimes) - startTime).Seconds()
+		seconds := (m.completedAt - startTime).Seconds()
+		r.usableSeconds = append(r.usableSeconds, (m.usableAt - startTime).Seconds())
 		r.seconds = append(r.seconds, seconds)
 		if !m.isThin {
 			r.fastSeconds = append(r.fastSeconds, seconds)
@@ -145,7 +153,7 @@ func (r result) String() string {
 	format := func(values samples, precision int) string {
 		return fmt.Sprintf("%.*f/%.*f", precision, values.getQuantile(0.5), precision, values.getQuantile(1))
 	}
-	return fmt.Sprintf("complete %v; median/worst: %s s (fast links %s); sent %s MB; received/lacked %s; frames %s; closed %d; queue p50/p99 up %.0f/%.0f down %.0f/%.0f ms",
-		r.isComplete, format(r.seconds, 2), format(r.fastSeconds, 2), format(r.sentMegabytes, 1), format(r.receivedRatio, 2), format(r.frameCounts, 0), r.closedCount,
+	return fmt.Sprintf("complete %v; median/worst: %s s (fast links %s, parts %s); sent %s MB; received/lacked %s; frames %s; closed %d; queue p50/p99 up %.0f/%.0f down %.0f/%.0f ms",
+		r.isComplete, format(r.seconds, 2), format(r.fastSeconds, 2), format(r.usableSeconds, 2), format(r.sentMegabytes, 1), format(r.receivedRatio, 2), format(r.frameCounts, 0), r.closedCount,
 		r.uplinkQueues.getQuantile(0.5), r.uplinkQueues.getQuantile(0.99), r.downlinkQueues.getQuantile(0.5), r.downlinkQueues.getQuantile(0.99))
 }
