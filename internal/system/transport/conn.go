@@ -53,9 +53,12 @@ type Conn struct {
 	// handledFrame holds the counters of the frame that Receive returned last, until it is called again.
 	handledFrame atomic.Pointer[trafficCounters]
 
+	// unwritten is the rest of the payload that is being encrypted. It belongs to the writer.
+	unwritten []byte
+
 	sendMutex sync.Mutex
 	sendState sendState
-	// unsentSize is the number of bytes that the kernel has not yet accepted.
+	// unsentSize is the number of bytes that are not yet encrypted.
 	unsentSize atomic.Int64
 }
 

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"errors"
 	"io"
 	"net"
 	"os"
@@ -14,13 +15,13 @@ import (
 // process that announcement wakes the runtime's monitor thread, which costs more than the frame; see journal/frame-cost.md.
 type rawDevice struct{ conn syscall.RawConn }
 
-func newDevice(conn net.Conn) io.ReadWriter {
+func newDevice(conn net.Conn) device {
 	if tcp, ok := conn.(*net.TCPConn); ok {
 		if raw, err := tcp.SyscallConn(); err == nil {
 			return rawDevice{raw}
 		}
 	}
-	return conn
+	return blockingDevice{conn}
 }
 
 func (d rawDevice) Read(buffer []byte) (int, error) {
@@ -37,6 +38,40 @@ func (d rawDevice) Write(buffer []byte) (total int, err error) {
 		count, err = transferBytes(d.conn.Write, "write", unix.SYS_WRITE, buffer[total:])
 	}
 	return total, err
+}
+
+func (d rawDevice) TryWrite(buffer []byte) (int, error) {
+	callOnce := func(operation func(uintptr) bool) error {
+		return d.conn.Control(func(descriptor uintptr) { operation(descriptor) })
+	}
+	count, err := transferBytes(callOnce, "write", unix.SYS_WRITE, buffer)
+	if errors.Is(err, unix.EAGAIN) {
+		return 0, nil
+	}
+	return count, err
+}
+
+func (d rawDevice) CountUnsentBytes() int {
+	var count int32
+	// After an error the count is 0, and the next write reports it.
+	_ = d.conn.Control(func(descriptor uintptr) {
+		_, _, _ = unix.RawSyscall(unix.SYS_IOCTL, descriptor, unix.SIOCOUTQNSD, uintptr(unsafe.Pointer(&count)))
+	})
+	return int(count)
+}
+
+// WaitForDrain sets TCP_NOTSENT_LOWAT only while it waits. Within a frame, that limit would only add wakeups.
+func (d rawDevice) WaitForDrain() error {
+	return d.conn.Write(func(descriptor uintptr) bool {
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentSize) // It exists since Linux 3.12.
+		// A poll that finds the socket full also makes the kernel report when it no longer is.
+		readyCount, err := unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLOUT}}, 0)
+		if readyCount == 0 && err == nil {
+			return false
+		}
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, 0)
+		return true
+	})
 }
 
 // transferBytes makes the system call trap whenever poll finds the socket ready, until it does not fail with EAGAIN.

@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"bufio"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -33,18 +32,13 @@ type frame struct {
 	sentAt  time.Time // of a heartbeat
 }
 
-// writeFrame returns the writer's first error, which bufio.Writer retains.
-func writeFrame(writer *bufio.Writer, f frame) error {
-	header := writer.AvailableBuffer()
+// appendHeader appends all of f but its payload.
+func appendHeader(buffer []byte, f frame) []byte {
 	if f.kind == frameData {
-		header = binary.BigEndian.AppendUint32(header, uint32(len(f.payload)))
-	} else {
-		header = binary.BigEndian.AppendUint32(header, uint32(-f.kind))
-		header = binary.BigEndian.AppendUint64(header, uint64(f.sentAt.UnixMicro()))
+		return binary.BigEndian.AppendUint32(buffer, uint32(len(f.payload)))
 	}
-	_, _ = writer.Write(header)
-	_, err := writer.Write(f.payload)
-	return err
+	buffer = binary.BigEndian.AppendUint32(buffer, uint32(-f.kind))
+	return binary.BigEndian.AppendUint64(buffer, uint64(f.sentAt.UnixMicro()))
 }
 
 type frameReader struct {

@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"bufio"
 	"bytes"
 	"encoding/binary"
 	"errors"
@@ -14,14 +13,11 @@ import (
 	"pgregory.net/rapid"
 )
 
-func encodeFrames(frames ...frame) []byte {
-	var encoded bytes.Buffer // never fails
-	writer := bufio.NewWriterSize(&encoded, 16)
+func encodeFrames(frames ...frame) (encoded []byte) {
 	for _, f := range frames {
-		_ = writeFrame(writer, f)
+		encoded = append(appendHeader(encoded, f), f.payload...)
 	}
-	_ = writer.Flush()
-	return encoded.Bytes()
+	return encoded
 }
 
 func decodeFrames(source io.Reader) (frames []frame, err error) {

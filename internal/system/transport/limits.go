@@ -90,4 +90,6 @@ const (
 	// crypto/tls keeps, for each connection, a buffer of up to twice the largest record that it has received.
 	recordSize     = 4 << 10
 	writeBatchSize = 32 << 10
+	// maxUnsentSize is the most that a control frame finds in the kernel's buffer, beside one bulk frame.
+	maxUnsentSize = 16 << 10
 )

@@ -58,7 +58,7 @@ func (c *Conn) handleTick(isBusy bool) {
 	state.isDue[kind] = true
 	if isIdle {
 		c.delivery.awaitingTicks = max(1, c.delivery.awaitingTicks)
-		c.startWriter()
+		c.scheduleWrite(PriorityControl)
 	}
 }
 

@@ -21,7 +21,8 @@ func (q *sendQueue) push(priority Priority, payload []byte) {
 	q.size += len(payload) + queueEntryOverhead
 }
 
-func (q *sendQueue) pop() (payload []byte, ok bool) {
+// pop returns nil if the queue is empty.
+func (q *sendQueue) pop() (payload []byte) {
 	for priority, payloads := range q.payloads {
 		if len(payloads) == 0 {
 			continue
@@ -33,7 +34,7 @@ func (q *sendQueue) pop() (payload []byte, ok bool) {
 			q.payloads[priority] = nil // releases the backing array
 		}
 		q.size -= len(payload) + queueEntryOverhead
-		return payload, true
+		return payload
 	}
-	return nil, false
+	return nil
 }

@@ -1,23 +1,15 @@
 package transport
 
 import (
-	"bufio"
 	"cmp"
-	"crypto/tls"
 	"fmt"
 	"io"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/system/budget"
 )
-
-type writeBuffers struct{ record, batch *bufio.Writer }
-
-// writeBufferPool is shared, so that an idle connection holds no write buffer.
-var writeBufferPool sync.Pool
 
 // sendState is guarded by Conn.sendMutex.
 type sendState struct {
@@ -25,9 +17,12 @@ type sendState struct {
 	// writingSize is the size of the payload that the writer has taken from queue.
 	writingSize int
 	// isDue adds a heartbeat of that kind to the next write.
-	isDue           [frameKindCount]bool
-	isWriterRunning bool
-	isFlushing      bool
+	isDue [frameKindCount]bool
+	// hasWriter is true while one goroutine owns Conn.unwritten and the socket's batch.
+	hasWriter bool
+	// isScheduled is true while the connection is in the list of that sharedWriter.
+	isScheduled [priorityCount]bool
+	isFlushing  bool
 
 	ticksSinceWrite, ticksSinceHeartbeat int32
 }
@@ -91,7 +86,7 @@ func (c *Conn) sendClockFrame(kind frameKind) {
 	c.sendMutex.Lock()
 	defer c.sendMutex.Unlock()
 	c.sendState.isDue[kind] = true
-	c.startWriter()
+	c.scheduleWrite(PriorityControl)
 }
 
 // CloseAfterFlush sends the queued frames and then closes the connection, in the background and within a few seconds.
@@ -104,7 +99,7 @@ func (c *Conn) CloseAfterFlush() {
 	}
 	c.sendState.isFlushing = true
 	_ = c.socket.SetDeadline(time.Now().Add(flushTimeout)) // fails only after Close
-	c.startWriter()
+	c.scheduleWrite(PriorityControl)
 }
 
 func (c *Conn) enqueueFrame(priority Priority, payload []byte) (isQueued bool, err error) {
@@ -123,92 +118,50 @@ func (c *Conn) enqueueFrame(priority Priority, payload []byte) (isQueued bool, e
 	if queue.size > limits.maxQueueSize {
 		return false, fmt.Errorf("%w: %d bytes, limit is %d", ErrQueueFull, queue.size, limits.maxQueueSize)
 	}
-	c.startWriter()
+	c.scheduleWrite(priority)
 	return true, nil
 }
 
-// startWriter requires sendMutex.
-func (c *Conn) startWriter() {
-	if !c.sendState.isWriterRunning {
-		c.sendState.isWriterRunning = c.transport.startTask(c.runWriter)
-	}
+func (s *sendState) hasControlFrame() bool {
+	return len(s.queue.payloads[PriorityControl]) > 0 || slices.Contains(s.isDue[:], true)
 }
 
-// runWriter exits when the queue is empty.
-func (c *Conn) runWriter() {
-	for {
-		if err := c.writeQueuedFrames(); err != nil {
-			c.closeWithCause(err)
-			return
-		}
-		c.sendMutex.Lock()
-		isEmpty := c.sendState.queue.size == 0 && !slices.Contains(c.sendState.isDue[:], true)
-		isFlushing := c.sendState.isFlushing
-		c.sendState.isWriterRunning = !isEmpty || isFlushing
-		c.sendMutex.Unlock()
-		if !isEmpty {
-			continue
-		}
-		if isFlushing {
-			c.closeGracefully()
-		}
-		return
-	}
+// finishFrame releases the payload that the writer has encrypted.
+func (c *Conn) finishFrame() {
+	c.unwritten = nil
+	c.sendMutex.Lock()
+	defer c.sendMutex.Unlock()
+	c.sendState.writingSize = 0
+	c.updateBacklog()
 }
 
-// writeQueuedFrames coalesces the queued frames into TLS records, and those into system calls.
-func (c *Conn) writeQueuedFrames() error {
-	buffers, ok := writeBufferPool.Get().(*writeBuffers)
-	if !ok {
-		buffers = &writeBuffers{bufio.NewWriterSize(nil, recordSize), bufio.NewWriterSize(nil, writeBatchSize)}
-	}
-	defer writeBufferPool.Put(buffers)
-	buffers.record.Reset(recordWriter{c.stream})
-	defer buffers.record.Reset(nil)
-	c.socket.startBatch(buffers.batch)
-	for {
-		next, ok := c.dequeueFrame()
-		if !ok || writeFrame(buffers.record, next) != nil {
-			return cmp.Or(buffers.record.Flush(), c.socket.finishBatch())
-		}
-	}
-}
-
-// recordWriter limits TLS records to recordSize.
-type recordWriter struct{ stream *tls.Conn }
-
-func (w recordWriter) Write(buffer []byte) (total int, err error) {
-	var count int
-	for ; total < len(buffer) && err == nil; total += count {
-		count, err = w.stream.Write(buffer[total:min(total+recordSize, len(buffer))])
-	}
-	return total, err
-}
-
-func (c *Conn) dequeueFrame() (frame, bool) {
+func (c *Conn) dequeueFrame(mayBeBulk bool) (frame, bool) {
 	c.sendMutex.Lock()
 	defer c.sendMutex.Unlock()
 	state := &c.sendState
+	if !state.hasControlFrame() && (!mayBeBulk || state.queue.size == 0) {
+		return frame{}, false
+	}
 	state.ticksSinceWrite = 0
 	if kind := slices.Index(state.isDue[:], true); kind >= 0 {
 		state.isDue[kind] = false
 		state.ticksSinceHeartbeat = 0
 		return frame{kind: frameKind(kind), sentAt: c.transport.config.Clock.Now().Wall}, true
 	}
-	payload, ok := state.queue.pop()
+	payload := state.queue.pop()
 	state.writingSize = len(payload)
 	c.updateBacklog()
-	if ok {
-		c.transport.counters.framesSent.Add(1)
-	}
-	return frame{payload: payload}, ok
+	c.transport.counters.framesSent.Add(1)
+	return frame{payload: payload}, true
 }
 
 // closeGracefully waits until the peer closes or flushTimeout passes. Closing a socket with unread input would send a
 // reset and discard the output that is not yet acknowledged.
 func (c *Conn) closeGracefully() {
 	defer c.Close()
-	if c.stream.CloseWrite() != nil {
+	c.socket.startBatch()
+	// CloseWrite leaves the write deadline in the past.
+	if c.stream.CloseWrite() != nil || c.socket.SetWriteDeadline(time.Now().Add(flushTimeout)) != nil || c.socket.flush() != nil {
 		return
 	}
 	c.lockReader()

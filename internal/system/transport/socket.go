@@ -1,7 +1,7 @@
 package transport
 
 import (
-	"bufio"
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -19,7 +19,7 @@ type socket struct {
 	net.Conn
 	counters *counters
 	// device reads and writes Conn.
-	device io.ReadWriter
+	device device
 
 	// spendBudget is nil during the handshake. It is set before the socket is shared between goroutines.
 	spendBudget    func(cost time.Duration) error
@@ -34,7 +34,7 @@ type socket struct {
 
 	// writeMutex guards batch, because crypto/tls writes alerts from the reading goroutine.
 	writeMutex sync.Mutex
-	batch      *bufio.Writer
+	batch      *bytes.Buffer
 }
 
 func (t *Transport) newSocket(raw net.Conn) *socket {
@@ -93,39 +93,69 @@ func (r *recordCounter) countRecords(data []byte) (count int) {
 	return count
 }
 
+// batchPool is shared, so that an idle connection holds no write buffer.
+var batchPool = sync.Pool{New: func() any { return bytes.NewBuffer(make([]byte, 0, writeBatchSize+recordSize)) }}
+
+// Write blocks only during the handshake. Afterwards crypto/tls writes outside a batch only to send an alert or to answer a
+// key update. It then holds a lock that a sharedWriter needs, so a peer that does not read must not make it wait.
 func (s *socket) Write(record []byte) (int, error) {
+	if s.spendBudget == nil {
+		return s.countWrite(s.device.Write(record))
+	}
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
 	if s.batch != nil {
 		return s.batch.Write(record)
 	}
-	return deviceWriter{s}.Write(record)
+	count, err := s.countWrite(s.device.TryWrite(record))
+	if err == nil && count < len(record) {
+		err = io.ErrShortWrite
+	}
+	return count, err
 }
 
-// startBatch lets the following TLS records share system calls, until finishBatch.
-func (s *socket) startBatch(batch *bufio.Writer) {
+// startBatch collects the following TLS records, until a flush has written all of them.
+func (s *socket) startBatch() {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
-	s.batch = batch
-	batch.Reset(deviceWriter{s})
+	if s.batch == nil {
+		s.batch, _ = batchPool.Get().(*bytes.Buffer)
+	}
 }
 
-func (s *socket) finishBatch() error {
-	s.writeMutex.Lock()
-	defer s.writeMutex.Unlock()
-	err := s.batch.Flush()
-	s.batch.Reset(nil)
-	s.batch = nil
+// tryFlush keeps the part of the batch that the kernel does not accept at once.
+func (s *socket) tryFlush() (isBlocked bool, err error) { return s.writeBatch(s.device.TryWrite) }
+
+func (s *socket) flush() error {
+	s.hasWritten.Store(true) // The write may outlast a monitor tick.
+	_, err := s.writeBatch(s.device.Write)
 	return err
 }
 
-type deviceWriter struct{ socket *socket }
+func (s *socket) writeBatch(write func([]byte) (int, error)) (hasRest bool, err error) {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	if s.batch == nil {
+		return false, nil
+	}
+	if s.batch.Len() > 0 {
+		count, err := s.countWrite(write(s.batch.Bytes()))
+		if s.batch.Next(count); s.batch.Len() > 0 {
+			return true, err
+		}
+	}
+	s.batch.Reset()
+	batchPool.Put(s.batch)
+	s.batch = nil
+	return false, nil
+}
 
-func (w deviceWriter) Write(buffer []byte) (int, error) {
-	w.socket.hasWritten.Store(true)
-	count, err := w.socket.device.Write(buffer)
-	w.socket.counters.bytesSent.Add(uint64(count))
-	w.socket.counters.writeCount.Add(1)
+func (s *socket) countWrite(count int, err error) (int, error) {
+	if count > 0 {
+		s.hasWritten.Store(true)
+		s.counters.bytesSent.Add(uint64(count))
+		s.counters.writeCount.Add(1)
+	}
 	return count, err
 }
 

@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"io"
 	"net"
 	"time"
 
@@ -26,4 +25,4 @@ func getKernelRTT(descriptor int) time.Duration {
 	return time.Duration(info.Srtt) * time.Millisecond
 }
 
-func newDevice(conn net.Conn) io.ReadWriter { return conn }
+func newDevice(conn net.Conn) device { return blockingDevice{conn} }

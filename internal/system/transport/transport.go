@@ -98,6 +98,7 @@ type Transport struct {
 	traffic       trafficTable
 	foreignChains foreignChainTable
 
+	writers         [priorityCount]sharedWriter
 	largeFrameSlots chan struct{}
 	totalExcess     atomic.Int64
 	closeWarning    rate.Sometimes
@@ -120,7 +121,7 @@ type Transport struct {
 	connectionCount int
 }
 
-// Listen binds the listen address. Connections are accepted, and heartbeats sent, only during Run.
+// Listen binds the listen address. The caller must call Run or Close. Connections are accepted, and heartbeats sent, only during Run.
 func Listen(config Config) (*Transport, error) {
 	if config.Admit == nil {
 		return nil, errors.New("transport: Config.Admit is nil")
@@ -161,6 +162,10 @@ func Listen(config Config) (*Transport, error) {
 	t.handshakes.capacity = t.LimitPoolSize(maxInboundHandshakes)
 	t.readClock()
 	t.ctx, t.cancel = context.WithCancelCause(context.Background())
+	for priority := range priorityCount {
+		t.writers[priority].wakeups = make(chan struct{}, 1)
+		t.startTask(func() { t.runSharedWriter(priority) })
+	}
 	return t, nil
 }
 

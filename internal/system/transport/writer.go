@@ -1,0 +1,174 @@
+package transport
+
+import (
+	"bufio"
+	"cmp"
+	"crypto/tls"
+	"sync"
+)
+
+// sharedWriter writes the frames of one priority for all connections, and never waits for a socket. A connection gets a
+// goroutine of its own only while its socket is full. So a broadcast adds one goroutine to the run queue instead of
+// one per peer, and control frames do not wait for the encryption of other connections' bulk frames.
+type sharedWriter struct {
+	mutex sync.Mutex
+	ready []*Conn
+	// wakeups has a capacity of 1.
+	wakeups chan struct{}
+}
+
+func (w *sharedWriter) addConnection(conn *Conn) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.ready = append(w.ready, conn)
+	if len(w.ready) > 1 {
+		return
+	}
+	select {
+	case w.wakeups <- struct{}{}:
+	default:
+	}
+}
+
+func (t *Transport) runSharedWriter(priority Priority) {
+	w := &t.writers[priority]
+	var connections []*Conn
+	for {
+		select {
+		case <-t.ctx.Done():
+			return
+		case <-w.wakeups:
+		}
+		w.mutex.Lock()
+		connections, w.ready = w.ready, connections[:0]
+		w.mutex.Unlock()
+		for _, conn := range connections {
+			conn.writeWithoutBlocking(priority)
+		}
+		clear(connections)
+	}
+}
+
+// scheduleWrite requires sendMutex.
+func (c *Conn) scheduleWrite(priority Priority) {
+	if state := &c.sendState; !state.hasWriter && !state.isScheduled[priority] {
+		state.isScheduled[priority] = true
+		c.transport.writers[priority].addConnection(c)
+	}
+}
+
+// writeWithoutBlocking writes one batch of frames up to priority, and the rest of a frame that it has begun.
+func (c *Conn) writeWithoutBlocking(priority Priority) {
+	c.sendMutex.Lock()
+	isTaken := c.sendState.hasWriter
+	c.sendState.hasWriter = true
+	c.sendState.isScheduled[priority] = false
+	isFlushing := c.sendState.isFlushing
+	c.sendMutex.Unlock()
+	if isTaken {
+		return
+	}
+	for isBlocked, err := isFlushing, error(nil); ; {
+		if isBlocked || err != nil {
+			c.transport.startTask(func() { c.writeAndBlock(err) })
+			return
+		}
+		isBlocked, err = c.encryptBatch(priority)
+		if err == nil && !isBlocked {
+			isBlocked, err = c.socket.tryFlush()
+		}
+		if err == nil && !isBlocked && len(c.unwritten) == 0 {
+			c.releaseWriter()
+			return
+		}
+	}
+}
+
+// releaseWriter passes what remains to the shared writers.
+func (c *Conn) releaseWriter() {
+	c.sendMutex.Lock()
+	defer c.sendMutex.Unlock()
+	state := &c.sendState
+	state.hasWriter = false
+	if state.isFlushing || state.hasControlFrame() {
+		c.scheduleWrite(PriorityControl)
+	} else if state.queue.size > 0 {
+		c.scheduleWrite(PriorityBulk)
+	}
+}
+
+// writeAndBlock continues after a shared writer, whose error it takes, until the queue is empty.
+func (c *Conn) writeAndBlock(err error) {
+	for err == nil {
+		if err = c.socket.flush(); err != nil {
+			break
+		}
+		c.sendMutex.Lock()
+		isEmpty := len(c.unwritten) == 0 && c.sendState.queue.size == 0 && !c.sendState.hasControlFrame()
+		isFlushing := c.sendState.isFlushing
+		c.sendMutex.Unlock()
+		switch {
+		case isEmpty && isFlushing:
+			c.closeGracefully()
+			return
+		case isEmpty:
+			c.releaseWriter()
+			return
+		}
+		var needsDrain bool
+		if needsDrain, err = c.encryptBatch(PriorityBulk); needsDrain && err == nil {
+			err = c.socket.device.WaitForDrain()
+		}
+	}
+	c.closeWithCause(err)
+}
+
+// recordBufferPool is shared, so that an idle connection holds no write buffer.
+var recordBufferPool = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, recordSize) }}
+
+// encryptBatch coalesces up to writeBatchSize bytes of frames, up to priority, into TLS records in the socket's batch.
+//
+// Nothing overtakes the bytes that the kernel has accepted. So a bulk frame begins only behind fewer than maxUnsentSize of
+// them. needsDrain means that this has left the batch empty.
+func (c *Conn) encryptBatch(priority Priority) (needsDrain bool, err error) {
+	records, _ := recordBufferPool.Get().(*bufio.Writer)
+	defer recordBufferPool.Put(records)
+	records.Reset(recordWriter{c.stream})
+	defer records.Reset(nil)
+	bulkLimit := 0
+	if priority == PriorityBulk {
+		bulkLimit = maxUnsentSize - c.socket.device.CountUnsentBytes()
+	}
+	c.socket.startBatch()
+	size := 0
+	for size < writeBatchSize && err == nil {
+		if len(c.unwritten) == 0 {
+			next, ok := c.dequeueFrame(size < bulkLimit)
+			if !ok {
+				break
+			}
+			count, _ := records.Write(appendHeader(records.AvailableBuffer(), next)) // records retains its first error.
+			size += count
+			c.unwritten = next.payload
+		}
+		var count int
+		count, err = records.Write(c.unwritten[:min(len(c.unwritten), max(0, writeBatchSize-size))])
+		size += count
+		c.unwritten = c.unwritten[count:]
+	}
+	if len(c.unwritten) == 0 {
+		c.finishFrame()
+	}
+	return size == 0 && priority == PriorityBulk && bulkLimit <= 0, cmp.Or(err, records.Flush())
+}
+
+// recordWriter limits TLS records to recordSize.
+type recordWriter struct{ stream *tls.Conn }
+
+func (w recordWriter) Write(buffer []byte) (total int, err error) {
+	var count int
+	for ; total < len(buffer) && err == nil; total += count {
+		count, err = w.stream.Write(buffer[total:min(total+recordSize, len(buffer))])
+	}
+	return total, err
+}
