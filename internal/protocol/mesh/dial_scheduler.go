@@ -86,6 +86,18 @@ func (s *dialScheduler) recordDialTime(now time.Duration, duration time.Duration
 	s.dialTime = slices.Sorted(slices.Values(s.recentDialTimes))[(len(s.recentDialTimes)-1)/2]
 }
 
+// resizeBudget keeps the number of used tokens.
+func (s *dialScheduler) resizeBudget(now time.Duration, peerCount int) {
+	capacity := DialBurst + dialsPerFurtherPeer*max(0, peerCount-DialBurst)
+	if capacity == s.budget.Burst() {
+		return
+	}
+	budgetTime := time.Unix(0, 0).Add(now)
+	usedCount := s.budget.Burst() - int(s.budget.TokensAt(budgetTime))
+	s.budget = rate.NewLimiter(DialsPerSecond, capacity)
+	s.budget.AllowN(budgetTime, min(usedCount, capacity))
+}
+
 // selectDials returns the peers to dial now, and when to ask again.
 func (s *dialScheduler) selectDials(now time.Duration, peers []*peerState) (due []*peerState, wakeAt timing.Deadline) {
 	// The samples of a past overload must not delay later fallback dials.

@@ -91,6 +91,7 @@ func (m *Machine) SetPeers(now time.Duration, ids []chain.ValidatorID) Output {
 			m.requirePeer(now, id).isExpected = true
 		}
 	}
+	m.scheduler.resizeBudget(now, len(isListed))
 	for _, peer := range m.peers {
 		if peer.isExpected && !isListed[peer.id] {
 			peer.isExpected = false

@@ -174,6 +174,22 @@ func TestConcurrentDialsAreBoundedUntilTheyLookUnanswered(t *testing.T) {
 	}
 }
 
+func TestRestartedMemberOfTheLargestHandoverDialsAllPeersAtOnce(t *testing.T) {
+	const peerCount = chain.MaxWeightedCommitteeSize * 4 / 3
+	machine := newTestMachine()
+	now, output := testStartTime, machine.SetPeers(testStartTime, makeIDs(1+peerCount))
+	for connectedCount := 0; connectedCount < peerCount; output = machine.HandleTimer(now) {
+		for pending := output.Dials; len(pending) > 0; pending = append(pending[1:], output.Dials...) {
+			connectedCount++
+			output = machine.HandleConnection(now, Connection{Peer: pending[0], Outbound: true})
+		}
+		if now-testStartTime > time.Second {
+			t.Fatalf("%d peers are connected after %s, expected %d within 1s", connectedCount, now-testStartTime, peerCount)
+		}
+		now += maxScanDelay
+	}
+}
+
 func TestSlotOfSuccessfulDialIsReusedWithinScanDelay(t *testing.T) {
 	machine := newTestMachine()
 	dialed := machine.SetPeers(testStartTime, makeIDs(chain.MaxCommitteeSize)).Dials[0]

@@ -23,13 +23,15 @@ const (
 
 // Limits of one node's dials.
 const (
-	// DialBurst is the capacity of the dial budget.
-	DialBurst = chain.MaxCommitteeSize
+	// DialBurst is the capacity of the dial budget. Each expected peer beyond that number adds dialsPerFurtherPeer, because
+	// a member that restarts in a handover dials the members of two committees, and some twice.
+	DialBurst           = 1000
+	dialsPerFurtherPeer = 2
 	// DialsPerSecond is the rate at which the dial budget refills.
 	DialsPerSecond = 32
 	// MaxConcurrentDials bounds the recent dials in progress. A dial stops counting after minDialSlotTime plus a multiple
 	// of the measured dial time, so that silent addresses do not delay the other peers.
-	MaxConcurrentDials = 96
+	MaxConcurrentDials = 256
 	minDialSlotTime    = 500 * time.Millisecond
 	// MinRedialInterval separates the dials, and the heartbeats, that triggers start for one peer.
 	MinRedialInterval = time.Second

@@ -89,6 +89,7 @@ func (s *Service) Run(ctx context.Context) error {
 
 // SetPeers replaces the set of expected peers. The own ID and duplicates are ignored.
 func (s *Service) SetPeers(peers []chain.ValidatorID) {
+	s.config.Transport.SetMemberCount(len(peers))
 	s.handleEvent(func(now time.Duration) mesh.Output {
 		if !s.isStarted {
 			s.initialPeers = slices.Clone(peers)

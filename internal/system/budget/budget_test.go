@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/dkg/layout"
 )
 
 const timeStep = 10 * time.Millisecond
@@ -78,6 +79,27 @@ func TestLargestHonestTransferIsNotDelayed(t *testing.T) {
 	f.Charge(honestPeer, chain.MaxValidatorCount/recordsPerFrame*2*EstimateFrameCost(recordsPerFrame*recordSize))
 	if delay := f.GetDelay(honestPeer); delay != 0 {
 		t.Errorf("delay is %s, expected 0", delay)
+	}
+}
+
+// The dealings have the largest weight and threshold, and arrive in records of 4 KiB.
+func TestOnePeerServesTheWholeTranscriptAtEverySize(t *testing.T) {
+	const votesPerMember, voteSize, recordSize = 12, 200, 4 << 10
+	dealingSize := layout.DealingSize(chain.MaxTotalWeight/3+1, chain.MaxTotalWeight)
+	memberCost := EstimateFrameCost(dealingSize) + time.Duration(1+dealingSize/recordSize)*RecordCost + votesPerMember*(EstimateFrameCost(voteSize)+RecordCost)
+	f := newFixture()
+	for _, memberCount := range []int{chain.MinCommitteeSize, 512, chain.MaxCommitteeSize, chain.MaxWeightedCommitteeSize} {
+		f.now += time.Minute
+		f.SetMemberCount(memberCount)
+		f.Charge(honestPeer, ConnectionCost+time.Duration(memberCount)*memberCost)
+		if delay := f.GetDelay(honestPeer); delay != 0 {
+			t.Errorf("with %d members the delay is %s, expected 0", memberCount, delay)
+		}
+	}
+	f.now += time.Hour
+	f.SetMemberCount(chain.MinCommitteeSize)
+	if f.Charge(honestPeer, PeerBurst+SharedBurst+time.Second); f.GetDelay(honestPeer) == 0 {
+		t.Error("the reserve keeps the capacity of a past committee")
 	}
 }
 

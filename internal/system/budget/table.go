@@ -22,6 +22,8 @@ const (
 	PeerRate    = 3 * time.Millisecond
 	SharedBurst = 4 * time.Second
 	SharedRate  = 100 * time.Millisecond
+	// SharedBurstPerMember covers the largest dealing and one member's votes. It replaces SharedBurst above 1,000 members.
+	SharedBurstPerMember = 4 * time.Millisecond
 )
 
 // The costs that the transport charges.
@@ -55,9 +57,9 @@ type Table struct {
 	throttledAccounts deficitHeap
 	// credit is the total refill of an account that had been throttled since the start. All throttled accounts are
 	// refilled equally, so advancing it refills them all in constant time.
-	credit             time.Duration
-	reserve            time.Duration
-	updatedAt, sweptAt time.Duration
+	credit                   time.Duration
+	reserve, reserveCapacity time.Duration
+	updatedAt, sweptAt       time.Duration
 }
 
 // account has a balance while heapIndex is notThrottled, and otherwise a deficit that ends when Table.credit reaches repaidAt.
@@ -73,7 +75,16 @@ func (a *account) isThrottled() bool { return a.heapIndex != notThrottled }
 
 // NewTable returns a Table in which every budget is full. The results of getMonotonic must not decrease.
 func NewTable(getMonotonic func() time.Duration) *Table {
-	return &Table{getMonotonic: getMonotonic, accounts: map[chain.ValidatorID]*account{}, reserve: SharedBurst}
+	return &Table{getMonotonic: getMonotonic, accounts: map[chain.ValidatorID]*account{}, reserve: SharedBurst, reserveCapacity: SharedBurst}
+}
+
+// SetMemberCount lets the reserve hold the transcript of count members. Added capacity is full.
+func (t *Table) SetMemberCount(count int) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	capacity := max(SharedBurst, time.Duration(count)*SharedBurstPerMember)
+	t.reserve = min(capacity, t.reserve+max(0, capacity-t.reserveCapacity))
+	t.reserveCapacity = capacity
 }
 
 // Charge takes cost from peer's budget. It never blocks or refuses. A negative cost is a refund, up to the whole allowance.
@@ -139,7 +150,7 @@ func (t *Table) advanceTime() time.Duration {
 		repaid.updatedAt = now
 	}
 	refill -= share * time.Duration(len(t.throttledAccounts))
-	t.reserve = min(SharedBurst, t.reserve+refill)
+	t.reserve = min(t.reserveCapacity, t.reserve+refill)
 	if now-t.sweptAt >= sweepInterval {
 		t.sweptAt = now
 		maps.DeleteFunc(t.accounts, func(_ chain.ValidatorID, swept *account) bool {

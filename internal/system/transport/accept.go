@@ -52,11 +52,13 @@ func (t *Transport) startInboundHandshake(raw net.Conn) {
 	slot := t.handshakes.acquireSlot(time.Now(), getIP(raw.RemoteAddr()), cancel)
 	isStarted := slot != nil && t.startTask(func() {
 		defer cancel()
-		defer t.handshakes.finishSlot(slot)
 		if err := t.serveHandshake(ctx, raw); err != nil {
 			t.config.Logger.Debug("inbound handshake failed", "address", raw.RemoteAddr(), "error", err)
 			refuse()
+			t.handshakes.finishSlot(slot)
+			return
 		}
+		t.handshakes.releaseSlot(slot)
 	})
 	if !isStarted {
 		refuse()

@@ -135,6 +135,16 @@ func TestOpenHandshakesAreBoundedAndDoNotBlockValidators(t *testing.T) {
 	}
 }
 
+func TestValidatorsConnectFasterThanFailedHandshakesMay(t *testing.T) {
+	runOnVirtualNetwork(t, func(t *testing.T, network *transporttest.Network) {
+		network.Latency = time.Microsecond
+		client, server := startNode(t, network, 0), startNode(t, network, 1)
+		for range transport.MaxInboundHandshakes + 1 {
+			connectNodes(t, client, server, server.Address())
+		}
+	})
+}
+
 func TestConnectionsAboveAcceptRateWaitInBacklog(t *testing.T) {
 	runOnVirtualNetwork(t, func(t *testing.T, network *transporttest.Network) {
 		network.Latency = time.Microsecond

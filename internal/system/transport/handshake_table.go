@@ -60,6 +60,14 @@ func (table *handshakeTable) acquireSlot(now time.Time, ip netip.Addr, abort fun
 	return slot
 }
 
+// releaseSlot frees the slot of a validator's handshake at once, because its budget limits the rate of those.
+func (table *handshakeTable) releaseSlot(released *handshakeSlot) {
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	table.removeSlots(func(slot *handshakeSlot) bool { return slot == released })
+}
+
+// finishSlot keeps the slot of a failed handshake until minHandshakeSlotTime has passed.
 func (table *handshakeTable) finishSlot(slot *handshakeSlot) {
 	table.mutex.Lock()
 	defer table.mutex.Unlock()

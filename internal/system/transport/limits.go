@@ -75,7 +75,7 @@ const (
 	// Accepting in batches saves a timer for each connection at the limit.
 	acceptBatchSize      = 64
 	maxInboundHandshakes = 512
-	// An inbound handshake occupies its slot for at least this long, which limits the handshake rate.
+	// An inbound handshake that fails occupies its slot for at least this long, which limits the rate of those.
 	minHandshakeSlotTime = time.Second
 	// rateRefusalDelay slows a validator that redials as soon as it is refused. It is below minHandshakeSlotTime, so it
 	// occupies no slot for longer.

@@ -175,7 +175,7 @@ func (p *process) checkDial(id chain.ValidatorID) {
 	p.dialCount++
 	usedBudget := max(0, p.budgetRefilledAt.Sub(c.Now())) + dialCost
 	p.budgetRefilledAt = c.Now().Add(usedBudget)
-	if usedBudget > (mesh.DialBurst+1)*dialCost {
+	if usedBudget > time.Duration(max(mesh.DialBurst, 2*len(p.peers)-mesh.DialBurst)+1)*dialCost {
 		c.reportViolation("exceeds the dial budget with a dial to %s", p, id)
 	}
 }
