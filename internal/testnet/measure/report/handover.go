@@ -39,6 +39,8 @@ type Handover struct {
 	// Mesh counts from the announcement. LeadTimeNeeded is the greater of it and the member's CPU time before the start.
 	Mesh           Quantiles `json:"mesh_s"`
 	LeadTimeNeeded Quantiles `json:"lead_time_needed_s"`
+	// MeshAfterRestart is that of the restarted members, from the last restart of any member.
+	MeshAfterRestart Quantiles `json:"mesh_after_restart_s"`
 	// Certificate is that of the non-members, and CatchUp the paused members' key, from their resumption.
 	Certificate Quantiles `json:"certificate_s"`
 	CatchUp     Quantiles `json:"catch_up_s"`
@@ -94,6 +96,7 @@ func (r *run) summarizeEpoch(epoch plan.Epoch) Handover {
 		CatchUp:     collectQuantiles(c.paused, func(n *node) Number { return getSecondsBetween(c.AdoptAt, c.findKeyTime(n)) }),
 		Limit:       c.computeLimit(), Tail: c.explainTail(), Cost: c.summarizeCost(), Latency: c.summarizeLatency(),
 	}
+	h.MeshAfterRestart = collectQuantiles(c.live, func(n *node) Number { return max(0, c.getRestoredMeshSeconds(n)-h.LastRestart) })
 	h.Phases = c.summarizePhases(h.TimeToKey.P90)
 	for _, result := range c.listResults() {
 		h.DealingRound = max(h.DealingRound, result.DealingRound)
@@ -136,6 +139,18 @@ func (c *ceremony) getTimeToMesh(n *node) Number {
 		return getSecondsBetween(c.AnnounceAt, mesh.At)
 	}
 	return getSecondsBetween(c.AnnounceAt, never)
+}
+
+// getRestoredMeshSeconds returns the time from ceremony_start until a restarted node had a full mesh again, or NaN for another node.
+func (c *ceremony) getRestoredMeshSeconds(n *node) Number {
+	restartSeconds, meshSeconds := c.getRestartSeconds(n), getSecondsBetween(c.StartAt, n.getEpoch(c.Epoch).lastMeshAt)
+	switch {
+	case !restartSeconds.isFinite():
+		return notMeasured
+	case meshSeconds < restartSeconds:
+		return getSecondsBetween(c.StartAt, never)
+	}
+	return meshSeconds
 }
 
 // getRestartSeconds returns the node's last start between ceremony_start and its key, or NaN.

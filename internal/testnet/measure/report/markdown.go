@@ -116,12 +116,12 @@ func (d *document) addLimits(handovers []Handover) {
 func (d *document) addPhases(handovers []Handover) {
 	d.addParagraph("## Phases")
 	d.addParagraph("When half / 90%% / the last had finished. The mesh counts from the announcement, and paused members from their resumption.")
-	columns := []string{"Mesh"}
+	columns := []string{"Mesh", "Mesh after the last restart"}
 	for _, step := range phases {
 		columns = append(columns, step.name)
 	}
 	d.addTable(handovers, append(columns, "Agreements' highest rounds", "Non-members' certificate", "Paused members' key"), func(h Handover) [][]string {
-		row := []string{h.Mesh.formatSpread()}
+		row := []string{h.Mesh.formatSpread(), h.MeshAfterRestart.formatSpread()}
 		for _, phase := range h.Phases {
 			row = append(row, phase.Finished.formatSpread())
 		}

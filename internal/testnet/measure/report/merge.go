@@ -71,6 +71,8 @@ type nodeEpoch struct {
 	// mesh, baseline and ceremony are the first entry of their kind, or zero.
 	mesh, baseline, ceremony record.Entry
 	groupKey                 chain.Point
+	// lastMeshAt is the time of the last entry with a Mesh.
+	lastMeshAt time.Duration
 	// restart is the last entry with a HeldDealingCount, or zero.
 	restart record.Entry
 }
@@ -241,6 +243,7 @@ func (e *nodeEpoch) addEntry(entry record.Entry) {
 		}
 	case entry.Mesh != nil:
 		keepFirst(&e.mesh)
+		e.lastMeshAt = max(e.lastMeshAt, entry.At)
 	case entry.Baseline != nil:
 		keepFirst(&e.baseline)
 	case entry.Ceremony != nil:

@@ -143,7 +143,8 @@ func TestTimelineSurvivesAPowerLoss(t *testing.T) {
 		for index := range restart {
 			restart[index].At = 4 * time.Second
 		}
-		restart = append(restart, record.Entry{At: 4 * time.Second, Node: hostCount - 1, Epoch: 1, HeldDealingCount: 1})
+		restart = append(restart, record.Entry{At: 4 * time.Second, Node: hostCount - 1, Epoch: 1, HeldDealingCount: 1},
+			record.Entry{At: 4250 * time.Millisecond, Node: hostCount - 1, Epoch: 1, Mesh: &record.Mesh{}})
 		return append(files[:hostCount-1], entries[:keyIndex], slices.Concat(restart, entries[keyIndex:]))
 	}))
 	require.NoError(t, err)
@@ -151,6 +152,7 @@ func TestTimelineSurvivesAPowerLoss(t *testing.T) {
 	h := report.Handovers[0]
 	expectNumbers(t, map[string][2]Number{
 		"end of dealing": {h.Phases[0].Finished.Max, 1}, "last restart": {h.LastRestart, 3}, "limit": {h.Limit.Total, 4.022},
+		"first mesh": {h.Mesh.Max, 0.5}, "mesh after the restart": {h.MeshAfterRestart.Max, 0.25},
 		"lacked dealings":           {h.Cost.LackedMiB.Max * mebibyte, Number(3 * layout.DealingSize(2, hostCount))},
 		"commits since the restart": {h.Cost.CommitCount.Max, 35}, "members killed while verifying": {Number(h.FaultPhases["Verifying"]), 1},
 	})
