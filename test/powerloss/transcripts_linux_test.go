@@ -50,7 +50,7 @@ func writeTranscript(directory string, output io.Writer) error {
 
 // readTranscriptValue returns nil if the key is absent.
 func readTranscriptValue(database *store.Store, epoch uint64, key string) ([]byte, error) {
-	transcript, err := database.ReadTranscript(epoch, func(stored string) bool { return stored == key })
+	transcript, err := database.ReadTranscript(epoch, store.SelectRecords(func(stored string) bool { return stored == key }))
 	if transcript.HasLoss {
 		return nil, errors.New("the store reports a loss, so the member would not vote")
 	}

@@ -37,7 +37,7 @@ func (c *Ceremony) advanceBodies() {
 	for _, frame := range output.Frames {
 		c.outbox.send(Envelope{Recipients: []int{frame.Recipient}, Frame: frame.Frame, IsImmediate: true})
 	}
-	for _, transfer := range output.Transfers {
+	for _, transfer := range c.takeReadyTransfers(output.Transfers) {
 		dealings := make([]*Message, len(transfer.Dealers))
 		for index, dealer := range transfer.Dealers {
 			dealings[index] = c.parameters.cutDealing(c.transcript.listByAuthor(KindDealing, dealer)[0], transfer.Recipients[0], transfer.Form)

@@ -122,6 +122,7 @@ type Ceremony struct {
 	verification      *verification
 	outcome           *outcome
 	outbox            outbox
+	residency         residency
 	signatures        signatureChecker
 
 	isShareDeferred bool

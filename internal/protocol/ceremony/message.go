@@ -81,6 +81,8 @@ type Message struct {
 	Hash chain.Hash
 
 	verdict complaintVerdict
+	// bodyKey is that of the record whose value is the Body of a stored dealing.
+	bodyKey string
 }
 
 // SigningBytes returns the bytes that the author's identity key signs. They differ between the protocol versions only

@@ -62,11 +62,14 @@ type storedState struct {
 func (c *Ceremony) storeChanges() {
 	// The messages of a proof of misbehaviour are copied to records that are never pruned.
 	for _, item := range c.transcript.evidence[c.stored.evidenceCount:] {
+		if slices.ContainsFunc(item.messages, (*Message).isReleased) {
+			break
+		}
 		for _, message := range item.messages {
 			c.outbox.storeMessage(evidencePrefix, message)
 		}
+		c.stored.evidenceCount++
 	}
-	c.stored.evidenceCount = len(c.transcript.evidence)
 
 	// A reader that finds a certificate does not look for ProgressKey.
 	isMisplaced := c.Certificate() != nil && c.stored.summaryKey == ProgressKey
@@ -91,7 +94,8 @@ func (o *outbox) storeMessage(prefix string, message *Message) {
 	stored := &wire.StoredMessage{Message: message.toWire(), Verdict: uint32(message.verdict)}
 	if prefix == messagePrefix && message.Kind == KindDealing && len(message.Body) > 0 {
 		stored.Message.Body = nil
-		o.storeRecord(DealingPrefix+string(message.Hash[:])+string(wire.Marshal(stored)), message.Body)
+		message.bodyKey = DealingPrefix + string(message.Hash[:]) + string(wire.Marshal(stored))
+		o.storeRecord(message.bodyKey, message.Body)
 		return
 	}
 	key := binary.BigEndian.AppendUint16(append([]byte(prefix), byte(message.Kind), byte(message.Stage)), uint16(message.Author))
@@ -203,6 +207,9 @@ func (c *Ceremony) restoreMessages(messages []storedMessage) {
 		default:
 			c.adopt(stored.Message)
 			lastAdopted = stored.Hash
+			if stored.isReleased() {
+				c.residency.release(stored.Message)
+			}
 		}
 	}
 	// A crash can fall between a message's record and its copy as evidence.
@@ -228,8 +235,16 @@ func (p *parameters) decodeStoredMessage(record Record) (*Message, error) {
 	if err != nil {
 		return nil, err
 	}
+	message.verdict = complaintVerdict(stored.GetVerdict())
 	if hasSeparateBody {
-		message.Body = record.Value
+		message.Body, message.bodyKey = record.Value, record.Key
+	}
+	if message.isReleased() {
+		copy(message.Hash[:], dealingKey)
+		if message.Kind != KindDealing || !p.isMember(message.Author) {
+			return nil, fmt.Errorf("the key holds a %s of member %d, expected a member's dealing", message.Kind, message.Author)
+		}
+		return message, nil
 	}
 	if err := p.validateFormat(message); err != nil {
 		return nil, err
@@ -237,12 +252,7 @@ func (p *parameters) decodeStoredMessage(record Record) (*Message, error) {
 	if err := p.authenticateBody(message); err != nil {
 		return nil, err
 	}
-	if hasSeparateBody {
-		copy(message.Hash[:], dealingKey)
-	} else {
-		message.Hash = sha256.Sum256(p.buildSigningBytes(message))
-	}
-	message.verdict = complaintVerdict(stored.GetVerdict())
+	message.Hash = sha256.Sum256(p.buildSigningBytes(message))
 	return message, nil
 }
 

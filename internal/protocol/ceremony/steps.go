@@ -46,7 +46,7 @@ func (c *Ceremony) advanceStage(stage *stageState) {
 
 func (c *Ceremony) canBurn() bool {
 	isUseless := c.outcome.success == nil && (c.outcome.failure != nil || c.guard.isExpired())
-	return c.guard.isStarted() && !c.guard.isStandby && c.outcome.keyError == nil && !isUseless && !c.isShareDeferred
+	return c.guard.isStarted() && !c.guard.isStandby && c.outcome.keyError == nil && !isUseless && !c.isShareDeferred && !c.HasReleasedBodies()
 }
 
 func (c *Ceremony) scheduleJobs() {

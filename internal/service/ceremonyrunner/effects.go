@@ -30,6 +30,7 @@ func (r *Runner) applyOutput(output ceremony.Output) {
 	r.runtime.workers.updateRunner(r, r.describeDemand(), output.Jobs, output.CancelledJobs)
 	r.setVoting(r.machine.IsVoting())
 	r.timer.SetDeadline(output.WakeAt)
+	r.updateBodies(output)
 }
 
 func (r *Runner) storeRecords(records []ceremony.Record, mustSync bool) {

@@ -84,15 +84,30 @@ func (r *Runtime) readRecords(epoch uint64, isArchived bool) (records []ceremony
 	if err != nil || (isArchived && slices.ContainsFunc(records, ceremony.Record.IsCertificate)) {
 		return records, false, err
 	}
-	transcript, err := r.config.Store.ReadTranscript(epoch, func(key string) bool { return !isArchived || key == ceremony.ProgressKey })
+	selectKey := store.SelectRecords(func(key string) bool { return !isArchived || isProgressKey(key) })
+	var transcript store.Transcript
+	omitsBodies := !isArchived && ceremony.CanOmitBodies(records)
+	if omitsBodies {
+		transcript, err = r.config.Store.ReadTranscript(epoch, selectWithoutBodies)
+	}
+	// Only a read of the bodies shows which of them are damaged.
+	if err == nil && (!omitsBodies || transcript.HasLoss) {
+		transcript, err = r.config.Store.ReadTranscript(epoch, selectKey)
+	}
 	if err == nil && len(transcript.Records) == 0 {
 		// Pruning may have moved the summary to the database meanwhile.
 		records, err = r.readResults(epoch)
 	}
-	for _, record := range transcript.Records {
-		records = append(records, ceremony.Record(record))
+	return append(records, convertRecords(transcript)...), transcript.HasLoss, err
+}
+
+func isProgressKey(key string) bool { return key == ceremony.ProgressKey }
+
+func selectWithoutBodies(key string) store.Selection {
+	if isDealingKey(key) {
+		return store.SelectKey
 	}
-	return records, transcript.HasLoss, err
+	return store.SelectRecord
 }
 
 func (r *Runtime) readResults(epoch uint64) (records []ceremony.Record, err error) {
@@ -105,7 +120,7 @@ func (r *Runtime) readResults(epoch uint64) (records []ceremony.Record, err erro
 
 // ListPruningRecords returns the records that the database must take over when an epoch's transcript is deleted.
 func ListPruningRecords(source Store, epoch uint64) (kept []store.Record, _ error) {
-	transcript, err := source.ReadTranscript(epoch, func(key string) bool { return key == ceremony.ProgressKey })
+	transcript, err := source.ReadTranscript(epoch, store.SelectRecords(isProgressKey))
 	for _, record := range transcript.Records {
 		kept = append(kept, store.Record{Bucket: Bucket, Key: BuildKey(epoch, record.Key), Value: record.Value})
 	}

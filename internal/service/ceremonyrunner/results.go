@@ -67,17 +67,19 @@ func (r *Runner) describeDemand() demand {
 
 // ListEvidence returns the proofs of misbehaviour. Pruning keeps them.
 func (r *Runner) ListEvidence(ctx context.Context) ([]api.Evidence, error) {
-	return exportSynced(ctx, r, r.machine.Evidence)
+	return exportSynced(ctx, r, r.machine.Evidence, func() bool { return !r.machine.CanReleaseBodies() })
 }
 
 // ListTranscript returns every signed message that the ceremony holds.
 func (r *Runner) ListTranscript(ctx context.Context) ([]api.SignedMessage, error) {
-	return exportSynced(ctx, r, r.machine.Transcript)
+	return exportSynced(ctx, r, r.machine.Transcript, func() bool { return true })
 }
 
 // exportSynced calls read, then waits until the own messages that it saw are synced: a client can relay them.
-func exportSynced[Item any](ctx context.Context, r *Runner, read func() []Item) ([]Item, error) {
-	r.mutex.Lock()
+func exportSynced[Item any](ctx context.Context, r *Runner, read func() []Item, needsBodies func() bool) ([]Item, error) {
+	if err := r.lockWithBodies(needsBodies); err != nil {
+		return nil, err
+	}
 	items, hasStarted := read(), r.timer != nil
 	r.mutex.Unlock()
 	if queue := r.runtime.config.Queue; hasStarted && !queue.IsSynced() {

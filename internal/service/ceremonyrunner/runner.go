@@ -50,7 +50,8 @@ type Runner struct {
 	// submitted is the last result that was queued for publication.
 	submitted *Result
 	// timer is nil before Start.
-	timer *clock.WakeTimer
+	timer  *clock.WakeTimer
+	bodies bodyLoader
 }
 
 // Start lets the ceremony take part. The commit queue calls onPublish for the first phase, and after each change of the state, the phase,
@@ -69,6 +70,7 @@ func (r *Runner) Start(role Role, onPublish func(*Result)) {
 	r.onPublish = onPublish
 	r.isRunning = true
 	r.timer = clock.NewWakeTimer(runtime.config.Clock, func() { r.handleEvent(r.machine.HandleTimer) })
+	r.bodies.releaseTimer = clock.NewWakeTimer(runtime.config.Clock, r.releaseBodies)
 	r.machine.SetRetired(role.IsRetired)
 	r.machine.SetShareDeferred(role.IsShareDeferred)
 	r.machine.PostponeStart(runtime.runningSince)
@@ -100,6 +102,7 @@ func (r *Runner) Stop() {
 		r.isRunning = false
 		r.setVoting(false)
 		r.timer.Stop()
+		r.bodies.releaseTimer.Stop()
 		runtime.workers.removeRunner(r)
 		runtime.runners = slices.DeleteFunc(runtime.runners, func(other *Runner) bool { return other == r })
 	}
@@ -130,6 +133,10 @@ func (r *Runner) HandleFrame(peer chain.ValidatorID, frame *wire.CeremonyFrame) 
 		return true
 	}
 	return r.handleEvent(func(now timing.Instant) ceremony.Output {
+		if r.machine.NeedsBodies(frame) {
+			r.parkFrame(peer, frame)
+			return r.machine.HandleTimer(now)
+		}
 		output, err := r.machine.HandleFrame(now, r.positions[peer], frame)
 		if err != nil {
 			output.Cost += invalidFrameCost

@@ -35,7 +35,7 @@ const invalidFrameLogInterval = time.Minute
 // Store reads the records that the commit queue has written.
 type Store interface {
 	Scan(bucket store.Bucket, prefix []byte, visit func(key, value []byte) error) error
-	ReadTranscript(epoch uint64, isSelected func(key string) bool) (store.Transcript, error)
+	ReadTranscript(epoch uint64, selectKey func(key string) store.Selection) (store.Transcript, error)
 }
 
 // Queue is a [commitqueue.Queue]. A simulator wraps it to see each record at the moment of its event.

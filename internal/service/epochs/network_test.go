@@ -103,6 +103,8 @@ type testNode struct {
 	syncCount, addedValidatorCount                              atomic.Int64
 	peerOffsets                                                 atomic.Pointer[[]time.Duration]
 	overdueEpoch                                                atomic.Uint64
+	bodyReadCount                                               atomic.Int64
+	losesBodies                                                 atomic.Bool
 	isIsolated                                                  atomic.Bool
 }
 

@@ -94,7 +94,7 @@ func TestMemberWithDeferredShareServesItsTranscript(t *testing.T) {
 		// This leaves the disk of a member that was stopped before its first burn.
 		var kept []store.Record
 		isKept := func(key string) bool { return key != ceremony.ProgressKey && !strings.HasPrefix(key, "tv") }
-		for _, record := range requireValue(holder.config.Store.ReadTranscript(1, isKept)).Records {
+		for _, record := range requireValue(holder.config.Store.ReadTranscript(1, store.SelectRecords(isKept))).Records {
 			kept = append(kept, store.Record{Bucket: store.TranscriptBucket, Key: ceremonyrunner.BuildKey(1, record.Key), Value: record.Value})
 		}
 		holder.stop()

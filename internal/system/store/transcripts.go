@@ -33,6 +33,26 @@ const (
 // TranscriptRecord has the key without the epoch.
 type TranscriptRecord = transcriptfile.Record
 
+// Selection says what to read of a record.
+type Selection = transcriptfile.Selection
+
+// The selections.
+const (
+	SelectNothing = transcriptfile.SelectNothing
+	SelectKey     = transcriptfile.SelectKey
+	SelectRecord  = transcriptfile.SelectRecord
+)
+
+// SelectRecords selects the whole records of some keys.
+func SelectRecords(isSelected func(key string) bool) func(string) Selection {
+	return func(key string) Selection {
+		if isSelected(key) {
+			return SelectRecord
+		}
+		return SelectNothing
+	}
+}
+
 // Transcript is the selected content of one epoch's file.
 type Transcript struct {
 	Records []TranscriptRecord
@@ -119,8 +139,8 @@ func (t *transcripts) findFile(epoch uint64) *transcriptFile {
 	return t.files[epoch]
 }
 
-// ReadTranscript returns the newest record of each selected key. It reads no value of another key that fills a page.
-func (s *Store) ReadTranscript(epoch uint64, isSelected func(key string) bool) (Transcript, error) {
+// ReadTranscript returns the newest record of each selected key. A value that fills a page is read only if it is selected.
+func (s *Store) ReadTranscript(epoch uint64, selectKey func(key string) Selection) (Transcript, error) {
 	s.mutex.Lock()
 	isClosed := s.closed
 	s.mutex.Unlock()
@@ -131,7 +151,7 @@ func (s *Store) ReadTranscript(epoch uint64, isSelected func(key string) bool) (
 	if file == nil {
 		return Transcript{}, nil
 	}
-	records, err := file.Read(isSelected)
+	records, err := file.Read(selectKey)
 	return Transcript{Records: records, HasLoss: file.hasLoss.Load()}, err
 }
 

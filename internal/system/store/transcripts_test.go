@@ -15,7 +15,7 @@ func buildTranscriptRecord(epoch uint64) Record {
 
 func expectTranscript(t *testing.T, store *Store, epoch uint64, recordCount int, hasLoss bool) {
 	t.Helper()
-	transcript, err := store.ReadTranscript(epoch, func(string) bool { return true })
+	transcript, err := store.ReadTranscript(epoch, func(string) Selection { return SelectRecord })
 	if err != nil || len(transcript.Records) != recordCount || transcript.HasLoss != hasLoss {
 		t.Errorf("epoch %d has %+v, %v; expected %d records and HasLoss %t", epoch, transcript, err, recordCount, hasLoss)
 	}

@@ -11,14 +11,24 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/system/diskio"
 )
 
-func selectAll(string) bool  { return true }
-func selectNone(string) bool { return false }
+// Selection says what to read of a record.
+type Selection uint8
+
+// With SelectKey the record has a nil Value.
+const (
+	SelectNothing Selection = iota
+	SelectKey
+	SelectRecord
+)
+
+func selectAll(string) Selection  { return SelectRecord }
+func selectNone(string) Selection { return SelectNothing }
 
 // Read returns the newest record of each selected key, in the order of their writes. It waits for a running Append only
 // on the file's first use, and if it finds damage. Damage costs one value, or all commits from the damaged one on.
-func (f *File) Read(isSelected func(key string) bool) ([]Record, error) {
+func (f *File) Read(selectKey func(key string) Selection) ([]Record, error) {
 	if length := f.length.Load(); length > 0 {
-		if records, isWhole := f.readWithoutLock(length, isSelected); isWhole {
+		if records, isWhole := f.readWithoutLock(length, selectKey); isWhole {
 			return records, nil
 		}
 	}
@@ -27,7 +37,7 @@ func (f *File) Read(isSelected func(key string) bool) ([]Record, error) {
 	if f.isRemoved {
 		return nil, nil
 	}
-	records, err := f.recoverRecords(isSelected)
+	records, err := f.recoverRecords(selectKey)
 	if err != nil {
 		return nil, fmt.Errorf("read %s: %w", f.config.Path, err)
 	}
@@ -35,18 +45,18 @@ func (f *File) Read(isSelected func(key string) bool) ([]Record, error) {
 }
 
 // readWithoutLock also fails if a compaction or Remove has overtaken it.
-func (f *File) readWithoutLock(length int64, isSelected func(string) bool) (_ []Record, isWhole bool) {
+func (f *File) readWithoutLock(length int64, selectKey func(string) Selection) (_ []Record, isWhole bool) {
 	file, err := f.open(f.config.Path, os.O_RDONLY)
 	if err != nil {
 		return nil, false
 	}
 	defer file.Close()
-	found, err := file.readContent(length, length, isSelected)
+	found, err := file.readContent(length, length, selectKey)
 	return found.records, err == nil && !found.hasLoss && found.length == length
 }
 
 // recoverRecords reads the file as it is on the device, and repairs it for the next Append. It requires the mutex.
-func (f *File) recoverRecords(isSelected func(string) bool) ([]Record, error) {
+func (f *File) recoverRecords(selectKey func(string) Selection) ([]Record, error) {
 	file, err := f.open(f.config.Path, os.O_RDWR)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, f.restartFile()
@@ -63,7 +73,7 @@ func (f *File) recoverRecords(isSelected func(string) bool) ([]Record, error) {
 		return nil, err
 	}
 	syncedLength := max(slices.Max(heads[:]), f.length.Load())
-	found, err := file.readContent(syncedLength, size, isSelected)
+	found, err := file.readContent(syncedLength, size, selectKey)
 	if err != nil {
 		return nil, err
 	}
@@ -122,7 +132,7 @@ type content struct {
 
 // readContent reads the commits in the first size bytes. One that starts at or after syncedLength may be torn, and so
 // counts only if all of its values are intact.
-func (f openFile) readContent(syncedLength, size int64, isSelected func(string) bool) (content, error) {
+func (f openFile) readContent(syncedLength, size int64, selectKey func(string) Selection) (content, error) {
 	found := content{length: firstOffset}
 	var selected []entry
 	for found.length < size {
@@ -135,12 +145,16 @@ func (f openFile) readContent(syncedLength, size int64, isSelected func(string) 
 		} else if err != nil {
 			return content{}, err
 		}
-		selected = append(selected, slices.DeleteFunc(entries, func(located entry) bool { return !isSelected(located.Key) })...)
+		selected = append(selected, slices.DeleteFunc(entries, func(located entry) bool { return selectKey(located.Key) == SelectNothing })...)
 		found.commits = append(found.commits, commit)
 		found.length = commit.end
 	}
 	found.hasLoss = found.length < syncedLength
 	for _, located := range keepNewest(selected, func(located entry) string { return located.Key }) {
+		if selectKey(located.Key) == SelectKey {
+			found.records = append(found.records, Record{Key: located.Key})
+			continue
+		}
 		switch value, err := f.readValue(located); {
 		case errors.Is(err, errDamaged):
 			found.hasLoss = true

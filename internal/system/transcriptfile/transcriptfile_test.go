@@ -174,9 +174,11 @@ func TestReadSkipsValuesOfOtherKeys(t *testing.T) {
 	content := f.readBytes()
 	clear(content[f.ends[1]+pageSize:][:pageSize])
 	f.restart(content)
-	records, err := f.Read(func(key string) bool { return key == "large2" })
-	if err != nil || len(records) != 1 || f.lossCount != 0 {
-		t.Errorf("Read returned %d records and %v, with %d reports of a loss; expected one record only", len(records), err, f.lossCount)
+	records, err := f.Read(func(key string) Selection {
+		return map[string]Selection{"large1": SelectKey, "large2": SelectRecord}[key]
+	})
+	if err != nil || len(records) != 2 || records[0].Value != nil || records[1].Value == nil || f.lossCount != 0 {
+		t.Errorf("Read returned %d records and %v, with %d reports of a loss; expected one key and one record", len(records), err, f.lossCount)
 	}
 }
 
@@ -196,7 +198,7 @@ func TestReplacedRecordsDoNotGrowTheFileAndReadsStayWhole(t *testing.T) {
 	var reader sync.WaitGroup
 	reader.Go(func() {
 		for {
-			if records, err := f.Read(func(key string) bool { return key[0] == 'l' }); err != nil || len(records) != 3 {
+			if records, err := f.Read(func(key string) Selection { return map[byte]Selection{'l': SelectRecord}[key[0]] }); err != nil || len(records) != 3 {
 				t.Errorf("a concurrent Read returned %d records and %v, expected 3", len(records), err)
 			}
 			select {

@@ -99,9 +99,12 @@ func (n *node) Scan(bucket store.Bucket, prefix []byte, visit func(key, value []
 }
 
 // ReadTranscript implements [ceremonyrunner.Store] on the durable records.
-func (n *node) ReadTranscript(epoch uint64, isSelected func(key string) bool) (transcript store.Transcript, err error) {
+func (n *node) ReadTranscript(epoch uint64, selectKey func(key string) store.Selection) (transcript store.Transcript, err error) {
 	err = n.Scan(store.TranscriptBucket, ceremonyrunner.BuildKey(epoch, ""), func(key, value []byte) error {
-		if suffix := string(key[ceremonyrunner.EpochKeySize:]); isSelected(suffix) {
+		switch suffix := string(key[ceremonyrunner.EpochKeySize:]); selectKey(suffix) {
+		case store.SelectKey:
+			transcript.Records = append(transcript.Records, store.TranscriptRecord{Key: suffix})
+		case store.SelectRecord:
 			transcript.Records = append(transcript.Records, store.TranscriptRecord{Key: suffix, Value: value})
 		}
 		return nil
