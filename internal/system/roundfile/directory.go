@@ -21,7 +21,6 @@ import (
 	"os"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/tuvara-chain/tuvara/internal/system/diskio"
 )
@@ -66,11 +65,11 @@ type Directory struct {
 	config Config
 	// changes counts the running calls of Write and Delete.
 	changes sync.WaitGroup
+	meter   diskio.WriteMeter
 
 	mutex    sync.Mutex
 	files    map[uint64]*epochFile
 	isClosed bool
-	stats    Stats
 }
 
 // Open reads each file's index as it is on the device, and repairs its heads.
@@ -148,25 +147,8 @@ func (d *Directory) ListHighestRounds() map[uint64]uint64 {
 	return highestRounds
 }
 
-// Stats describes the writes since Open.
-type Stats struct {
-	WriteCount uint64
-	// WriteTime is the total duration of the writes, and RunningWriteTime the age of the oldest one in progress, or 0.
-	WriteTime, RunningWriteTime time.Duration
-}
-
-// GetStats returns the current counters.
-func (d *Directory) GetStats() Stats {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	stats := d.stats
-	for _, file := range d.files {
-		if startedAt := file.writeStartedAt.Load(); startedAt != nil {
-			stats.RunningWriteTime = max(stats.RunningWriteTime, time.Since(*startedAt))
-		}
-	}
-	return stats
-}
+// GetStats describes the writes since Open.
+func (d *Directory) GetStats() diskio.WriteStats { return d.meter.GetStats() }
 
 // Write stores records, in any order, in place of earlier ones of the same rounds. It keeps their values. It syncs once,
 // or twice if the head cannot hold them, and never waits for another epoch. After an error it may be repeated.
@@ -177,16 +159,12 @@ func (d *Directory) Write(epoch uint64, records ...Record) error {
 		}
 	}
 	return d.changeFile(epoch, func(file *epochFile) error {
-		startedAt := time.Now()
-		file.writeStartedAt.Store(&startedAt)
-		defer file.writeStartedAt.Store(nil)
-		if err := file.writeRecords(records); err != nil {
+		finish := d.meter.StartWrite()
+		err := file.writeRecords(records)
+		finish(err == nil)
+		if err != nil {
 			return fmt.Errorf("write %s: %w", file.path, err)
 		}
-		d.mutex.Lock()
-		defer d.mutex.Unlock()
-		d.stats.WriteCount++
-		d.stats.WriteTime += time.Since(startedAt)
 		return nil
 	})
 }

@@ -13,7 +13,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
-	"time"
 
 	"github.com/tuvara-chain/tuvara/internal/system/diskio"
 )
@@ -35,10 +34,9 @@ type snapshot struct {
 
 // epochFile is the file of one epoch, which exists from its first write.
 type epochFile struct {
-	path           string
-	format         format
-	synced         atomic.Pointer[snapshot]
-	writeStartedAt atomic.Pointer[time.Time]
+	path   string
+	format format
+	synced atomic.Pointer[snapshot]
 
 	// writeMutex guards the remaining fields and all changes of the file.
 	writeMutex sync.Mutex

@@ -22,6 +22,7 @@ import (
 
 	"go.etcd.io/bbolt"
 
+	"github.com/tuvara-chain/tuvara/internal/system/diskio"
 	"github.com/tuvara-chain/tuvara/internal/system/transcriptfile"
 )
 
@@ -70,7 +71,7 @@ type Stats struct {
 	CommitCount uint64
 	// CommitTime is the total duration of all commits.
 	CommitTime time.Duration
-	// RunningCommitTime is the age of the oldest commit in progress, or 0.
+	// RunningCommitTime is the age of the oldest commit in progress, without the pauses of the process, or 0.
 	RunningCommitTime time.Duration
 	// SizeBytes is the used part of the file, reusable pages included.
 	SizeBytes int64
@@ -86,6 +87,8 @@ type Store struct {
 	fileIdentity  os.FileInfo
 	rounds        *Rounds
 	transcripts   *transcripts
+	// meter covers the database and the transcripts.
+	meter diskio.WriteMeter
 
 	// commitSlot is held by the one caller that commits or closes. It guards previous and hasPanicked.
 	commitSlot chan struct{}
@@ -104,23 +107,17 @@ type Store struct {
 	// unsynced is the batch being committed, or the one whose commit failed.
 	unsynced *batch
 	closed   bool
-	stats    Stats
 }
 
 // Stats returns the current counters.
 func (s *Store) Stats() Stats {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	stats := s.stats
-	stats.SizeBytes = s.synced.metas.getUsedSize()
-	rounds, transcripts := s.rounds.GetStats(), s.transcripts.getStats()
-	stats.CommitCount += rounds.WriteCount + transcripts.CommitCount
-	stats.CommitTime += rounds.WriteTime + transcripts.CommitTime
-	stats.RunningCommitTime = max(rounds.RunningWriteTime, transcripts.RunningCommitTime)
-	if s.unsynced != nil {
-		stats.RunningCommitTime = max(stats.RunningCommitTime, time.Since(s.unsynced.startedAt))
+	own, rounds := s.meter.GetStats(), s.rounds.GetStats()
+	return Stats{
+		CommitCount: own.Count + rounds.Count, CommitTime: own.Time + rounds.Time,
+		RunningCommitTime: max(own.RunningTime, rounds.RunningTime), SizeBytes: s.synced.metas.getUsedSize(),
 	}
-	return stats
 }
 
 // GetDirectory returns the absolute path of the data directory.

@@ -13,7 +13,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/tuvara-chain/tuvara/internal/system/diskio"
 	"github.com/tuvara-chain/tuvara/internal/system/transcriptfile"
@@ -73,9 +72,6 @@ type transcripts struct {
 
 	mutex sync.Mutex
 	files map[uint64]*transcriptFile
-	stats Stats
-	// appendStartedAt is zero between appends.
-	appendStartedAt time.Time
 }
 
 type transcriptFile struct {
@@ -203,8 +199,8 @@ func (t *transcripts) writeRecords(records []Record) error {
 
 // appendRecords fails if [Store.CheckFile] does, because the next start would delete the file with a deleted database.
 func (t *transcripts) appendRecords(epoch uint64, records []TranscriptRecord) (err error) {
-	t.setAppendStart(time.Now())
-	defer t.setAppendStart(time.Time{})
+	finish := t.store.meter.StartWrite()
+	defer func() { finish(err == nil) }()
 	if err := t.store.CheckFile(); err != nil {
 		return fmt.Errorf("write %s: %w", t.store.path, err)
 	}
@@ -214,20 +210,7 @@ func (t *transcripts) appendRecords(epoch uint64, records []TranscriptRecord) (e
 			return err
 		}
 	}
-	if err := file.Append(records); err != nil {
-		return err
-	}
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.stats.CommitCount++
-	t.stats.CommitTime += time.Since(t.appendStartedAt)
-	return nil
-}
-
-func (t *transcripts) setAppendStart(start time.Time) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.appendStartedAt = start
+	return file.Append(records)
 }
 
 func (t *transcripts) createFile(epoch uint64) (_ *transcriptFile, err error) {
@@ -262,16 +245,6 @@ func (s *Store) DeleteTranscript(epoch uint64, records ...Record) error {
 		delete(t.files, epoch)
 		return nil
 	})
-}
-
-func (t *transcripts) getStats() Stats {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	stats := t.stats
-	if !t.appendStartedAt.IsZero() {
-		stats.RunningCommitTime = time.Since(t.appendStartedAt)
-	}
-	return stats
 }
 
 func (t *transcripts) close() {

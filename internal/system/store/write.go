@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"time"
 
 	"go.etcd.io/bbolt"
 )
@@ -17,10 +16,9 @@ type change struct {
 
 // batch is the changes that share one commit. err is set before done is closed.
 type batch struct {
-	changes   []change
-	done      chan struct{}
-	err       error
-	startedAt time.Time
+	changes []change
+	done    chan struct{}
+	err     error
 }
 
 // Write applies records atomically and in order, and returns when they are
@@ -127,12 +125,12 @@ func (s *Store) takePending() ([]change, error) {
 		return nil, s.unsynced.err
 	}
 	s.unsynced = taken
-	taken.startedAt = time.Now()
 	return taken.changes, nil
 }
 
-func (s *Store) commitChanges(changes []change) error {
-	startedAt := time.Now()
+func (s *Store) commitChanges(changes []change) (err error) {
+	committed, finish := false, s.meter.StartWrite()
+	defer func() { finish(committed && err == nil) }()
 	current, err := s.acquireSnapshot()
 	if err != nil {
 		return err
@@ -145,7 +143,6 @@ func (s *Store) commitChanges(changes []change) error {
 	if err != nil {
 		return err
 	}
-	var committed bool
 	err = s.runTransaction(func(transaction *bbolt.Tx) (err error) {
 		committed, err = applyChanges(transaction, changes)
 		if err != nil || !committed {
@@ -167,8 +164,6 @@ func (s *Store) commitChanges(changes []change) error {
 	defer s.mutex.Unlock()
 	s.previous = current
 	s.synced = next
-	s.stats.CommitCount++
-	s.stats.CommitTime += time.Since(startedAt)
 	return nil
 }
 
