@@ -19,6 +19,7 @@ import (
 
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
 	"github.com/tuvara-chain/tuvara/internal/testnet/launcher"
 	"github.com/tuvara-chain/tuvara/internal/testnet/manifest"
 	"github.com/tuvara-chain/tuvara/internal/testnet/observer"
@@ -43,6 +44,7 @@ type options struct {
 	dealers                  string
 	commandPrefix            string
 	profileDirectory         string
+	restarts, polls          bool
 }
 
 // cost is what the member spent from an announcement to its key.
@@ -50,6 +52,9 @@ type cost struct {
 	cpuSeconds      float64
 	peakMemoryBytes uint64
 	epoch           api.Epoch
+	// origin is the time from which the phases count, and details what the options have added.
+	origin  time.Time
+	details string
 }
 
 func main() {
@@ -61,9 +66,11 @@ func main() {
 	flag.UintVar(&o.protocolVersion, "version", chain.ProtocolVersion3, "protocol version, 2 or 3")
 	flag.StringVar(&o.dealers, "dealers", "", "'threshold' selects threshold dealers")
 	flag.StringVar(&o.profileDirectory, "profile", "", "existing directory for the member's CPU and heap profiles of the handover")
+	flag.BoolVar(&o.restarts, "restart", false, "kill the member at its first vote of the handover, empty its page cache, and measure from its restart")
+	flag.BoolVar(&o.polls, "poll", false, "request the status, the health and the metrics during the handover, and print the slowest replies")
 	flag.Parse()
 	if flag.NArg() == 0 || o.memberCount < chain.MinCommitteeSize || o.silentCount < 0 || o.silentCount > (o.memberCount-1)/3 {
-		log.Fatal("usage: member [-members N] [-silent 0..(N-1)/3] [-version V] [-dealers threshold] [-prefix COMMAND] [-profile DIRECTORY] TUVARA_EXECUTABLE...")
+		log.Fatal("usage: member [-members N] [-silent 0..(N-1)/3] [-version V] [-dealers threshold] [-prefix COMMAND] [-profile DIRECTORY] [-restart] [-poll] TUVARA_EXECUTABLE...")
 	}
 	for _, binary := range flag.Args() {
 		first, handover, err := measureMember(binary, o)
@@ -76,10 +83,12 @@ func main() {
 
 func (c cost) String() string {
 	text := fmt.Sprintf("%.2f CPU-s, peak RSS %d MiB, %d dealers;", c.cpuSeconds, c.peakMemoryBytes>>20, len(c.epoch.Qualified))
-	for _, change := range c.epoch.Timeline[1:] {
-		text += fmt.Sprintf(" %s %.2f", change.Phase, change.At.Sub(c.epoch.CeremonyStart).Seconds())
+	for _, change := range c.epoch.Timeline {
+		if change.At.After(c.origin) {
+			text += fmt.Sprintf(" %s %.2f", change.Phase, change.At.Sub(c.origin).Seconds())
+		}
 	}
-	return text
+	return text + c.details
 }
 
 // benchmark is one real member and its scripted peers.
@@ -135,7 +144,7 @@ func (b *benchmark) runEpochs(ctx context.Context) (first, handover cost, err er
 	if err := errors.Join(b.processes.Start(b.member), observer.Sleep(ctx, startupTime)); err != nil {
 		return first, handover, err
 	}
-	if first, err = b.runEpoch(ctx, 1, b.computeFirstTimeout(), chain.BeaconPeriod(time.Hour), 0); err != nil {
+	if first, err = b.runEpoch(ctx, epochPlan{number: 1, timeout: b.computeFirstTimeout(), period: chain.BeaconPeriod(time.Hour)}); err != nil {
 		return first, handover, err
 	}
 	if err := observer.Sleep(ctx, time.Until(first.epoch.EpochStart)+settleTime); err != nil {
@@ -145,7 +154,17 @@ func (b *benchmark) runEpochs(ctx context.Context) (first, handover cost, err er
 	if b.profileDirectory != "" {
 		profiles.Go(func() error { return b.saveProfile(ctx, api.ProfileCPU, 2*b.computeLeadTime()) })
 	}
-	handover, err = b.runEpoch(ctx, 2, chain.DefaultCeremonyTimeout, chain.ChainPaced, b.silentCount)
+	plan := epochPlan{number: 2, timeout: chain.DefaultCeremonyTimeout, period: chain.ChainPaced, silentCount: b.silentCount}
+	if b.restarts {
+		plan.withheld = make(chan ceremony.Message, 1)
+		plan.onVote = withholdFirstVote(plan.withheld)
+	}
+	describePolls := func() string { return "" }
+	if b.polls {
+		describePolls = b.startPolling(ctx)
+	}
+	handover, err = b.runEpoch(ctx, plan)
+	handover.details += describePolls()
 	if err == nil && b.profileDirectory != "" {
 		err = b.saveProfile(ctx, "heap", 0)
 	}
@@ -168,16 +187,27 @@ func (b *benchmark) saveProfile(ctx context.Context, name string, duration time.
 	return os.WriteFile(filepath.Join(b.profileDirectory, name+".pprof"), profile, 0o600)
 }
 
+// epochPlan describes one epoch.
+type epochPlan struct {
+	number      uint64
+	timeout     time.Duration
+	period      chain.BeaconPeriod
+	silentCount int
+	// onVote passes withheld the vote at which the member restarts. Both may be nil.
+	onVote   func(ceremony.Message) bool
+	withheld chan ceremony.Message
+}
+
 // runEpoch returns when the member has succeeded, for which it has checked its share against the public polynomial.
-func (b *benchmark) runEpoch(ctx context.Context, number uint64, timeout time.Duration, period chain.BeaconPeriod, silentCount int) (cost, error) {
-	members, err := b.network.SelectCommittee(b.memberCount, uint(number-1))
+func (b *benchmark) runEpoch(ctx context.Context, plan epochPlan) (cost, error) {
+	members, err := b.network.SelectCommittee(b.memberCount, uint(plan.number-1))
 	if err != nil {
 		return cost{}, err
 	}
 	start := time.Now().Add(b.computeLeadTime()).Truncate(time.Second)
 	draft := chain.Announcement{
-		Epoch: number, CeremonyStart: start, CeremonyDeadline: start.Add(timeout), EpochStart: start.Add(timeout),
-		ProtocolVersion: uint32(b.protocolVersion), Dealers: chain.Dealers(b.dealers), BeaconPeriod: period,
+		Epoch: plan.number, CeremonyStart: start, CeremonyDeadline: start.Add(plan.timeout), EpochStart: start.Add(plan.timeout),
+		ProtocolVersion: uint32(b.protocolVersion), Dealers: chain.Dealers(b.dealers), BeaconPeriod: plan.period,
 	}
 	for _, node := range members {
 		draft.Members = append(draft.Members, node.Validator)
@@ -186,30 +216,32 @@ func (b *benchmark) runEpoch(ctx context.Context, number uint64, timeout time.Du
 	if err != nil {
 		return cost{}, err
 	}
-	joining, err := b.preparePeers(announcement, members, silentCount)
+	scripts, err := b.preparePeers(announcement, members, plan)
 	if err != nil {
 		return cost{}, err
 	}
-	events, err := b.client.StreamEvents(ctx, api.EventEpoch)
-	if err != nil {
-		return cost{}, err
-	}
-	defer events.Close()
 
 	b.processes.ResetPeakMemory(b.member)
 	before, beforeErr := b.readCPUSeconds()
 	_, announceErr := b.client.AnnounceEpoch(ctx, announcement)
-	if err := errors.Join(beforeErr, announceErr); err != nil {
+	if err := errors.Join(beforeErr, announceErr, b.connectPeers(ctx, scripts)); err != nil {
 		return cost{}, err
 	}
-	if err := errors.Join(connectPeers(ctx, joining, b.network.ChainID, b.member), waitForKey(events, number)); err != nil {
-		return cost{}, fmt.Errorf("epoch %d: %w", number, err)
+	result := cost{origin: start}
+	if plan.withheld != nil {
+		before = 0
+		if result, err = b.restartMember(ctx, scripts, plan.withheld); err != nil {
+			return cost{}, err
+		}
+	}
+	if err := b.waitForKey(ctx, plan.number); err != nil {
+		return cost{}, fmt.Errorf("epoch %d: %w", plan.number, err)
 	}
 	after, afterErr := b.readCPUSeconds()
-	result := cost{cpuSeconds: after - before, peakMemoryBytes: b.processes.ReadPeakMemory(b.member)}
-	result.epoch, err = b.client.GetEpoch(ctx, number)
+	result.cpuSeconds, result.peakMemoryBytes = after-before, b.processes.ReadPeakMemory(b.member)
+	result.epoch, err = b.client.GetEpoch(ctx, plan.number)
 	if count := len(result.epoch.Disqualified); count > 0 {
-		err = fmt.Errorf("epoch %d has %d disqualified dealers, expected none", number, count)
+		err = fmt.Errorf("epoch %d has %d disqualified dealers, expected none", plan.number, count)
 	}
 	return result, errors.Join(afterErr, err)
 }
@@ -223,8 +255,17 @@ func (b *benchmark) readCPUSeconds() (float64, error) {
 	return stat.CPUTime(), err
 }
 
-func waitForKey(events *api.EventStream, number uint64) error {
-	var last api.EpochSummary
+func (b *benchmark) waitForKey(ctx context.Context, number uint64) error {
+	events, err := b.client.StreamEvents(ctx, api.EventEpoch)
+	if err != nil {
+		return err
+	}
+	defer events.Close()
+	summaries, err := b.client.ListEpochs(ctx, 1)
+	if err != nil {
+		return err
+	}
+	last := summaries[0]
 	for last.State != api.StateSucceeded {
 		event, err := events.Next()
 		if err == nil && event.Epoch.Epoch == number {
