@@ -8,6 +8,9 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/wire"
 )
 
+// partCostPerByte covers the hashes of a whole dealing, from which a part is cut.
+const partCostPerByte = 5 * time.Nanosecond
+
 func (c *Ceremony) newExchange() *dissemination.Exchange {
 	partSize := 0
 	if c.parameters.hasDealingDigests() {
@@ -29,6 +32,15 @@ func (c *Ceremony) receiveBatch(sender int, batch *wire.MessageBatch) (time.Dura
 		DealingCount: c.admission.receivedDealingCount - receivedCount,
 	})
 	return cost, err
+}
+
+// computeRequestCost is charged even if the request is refused, because a later event may serve it.
+func (c *Ceremony) computeRequestCost(status *wire.DealingStatus) time.Duration {
+	cost := messageCost
+	if BodyForm(status.GetRequestedForm()) == FormPart {
+		cost += time.Duration(c.parameters.session.DealingSize()) * partCostPerByte
+	}
+	return time.Duration(len(status.GetRequestedDealers())) * cost
 }
 
 func (c *Ceremony) advanceBodies() {

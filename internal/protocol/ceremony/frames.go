@@ -77,7 +77,7 @@ func (c *Ceremony) dispatchFrame(sender int, frame *wire.CeremonyFrame) (time.Du
 	case *wire.CeremonyFrame_RelayRequest:
 		return 0, c.relays.handleRequest(sender, payload.RelayRequest)
 	case *wire.CeremonyFrame_DealingStatus:
-		return 0, c.bodies.HandleStatus(sender, payload.DealingStatus)
+		return c.computeRequestCost(payload.DealingStatus), c.bodies.HandleStatus(sender, payload.DealingStatus)
 	case *wire.CeremonyFrame_LivenessCheck:
 		if payload.LivenessCheck.GetIsReply() {
 			c.peers.recordReply(sender)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/dissemination"
+	"github.com/tuvara-chain/tuvara/internal/system/transport"
 	"github.com/tuvara-chain/tuvara/internal/timing"
 	"github.com/tuvara-chain/tuvara/internal/wire"
 	"github.com/tuvara-chain/tuvara/test/sim"
@@ -15,7 +16,6 @@ import (
 const (
 	// frameOverhead covers the ceremony's ID and the framing, and messageOverhead a dealing's subject and signature.
 	frameOverhead, messageOverhead = 45, 110
-	acknowledgementTimeout         = 10 * time.Second
 )
 
 // frame is a status, or else a batch of dealings.
@@ -160,7 +160,7 @@ func (m *member) receive(sender int, incoming frame) {
 
 func (s *simulation) connect(a, b *member) {
 	for _, end := range []*stream{{sender: a, receiver: b}, {sender: b, receiver: a}} {
-		end.Stream = s.network.NewStream(&end.sender.endpoint, &end.receiver.endpoint, acknowledgementTimeout, end)
+		end.Stream = s.network.NewStream(&end.sender.endpoint, &end.receiver.endpoint, transport.ReceiveTimeout, end)
 		end.sender.streams[end.receiver.position] = end
 	}
 	a.runEvent(func() { a.exchange.SetConnection(b.position, true) })
