@@ -33,20 +33,21 @@ func (n *Node) openTransport() (err error) {
 }
 
 func (n *Node) openMesh() error {
+	ceremonyEvents := meshservice.NewEventQueue()
 	n.mesh = meshservice.NewService(meshservice.Config{
 		Self:          n.ID(),
 		Transport:     n.transport,
 		Addresses:     n.gossip.DialAddresses,
 		HasGossipLink: func() bool { return len(n.gossip.ListLinks()) > 0 },
 		Handler: meshservice.Router{
-			Ceremonies: n.epochs, Beacon: n.beacon, Members: n.health.members, Charge: n.transport.Charge,
+			Ceremonies: n.epochs, QueueEvent: ceremonyEvents.AddEvent, Beacon: n.beacon, Members: n.health.members, Charge: n.transport.Charge,
 			HandleEarliestRecord: n.gossip.HandleEarliestRecord,
 		},
 		EncodeHoldNotice: n.health.members.EncodeHeldReport,
 		Clock:            n.clock,
 		Logger:           n.config.Logger,
 	})
-	n.services = append(n.services, n.mesh.Run)
+	n.services = append(n.services, n.mesh.Run, ceremonyEvents.Run)
 	return nil
 }
 

@@ -59,6 +59,7 @@ func (c *runCommand) runNode(ctx context.Context, logger *slog.Logger) error {
 	}
 	raiseTimerSlack()
 	limitHeapGrowth()
+	addSpareProcessors()
 	node, err := c.openNode(ctx, config)
 	if ctx.Err() != nil && errors.Is(err, context.Cause(ctx)) {
 		config.Logger.Info("start interrupted", "error", err)

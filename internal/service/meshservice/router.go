@@ -21,7 +21,9 @@ type Receiver[Frame wire.CeremonyFrame | wire.BeaconFrame | wire.MemberReport] i
 
 // Router is the Handler that decodes each mesh frame and passes it to the service that it belongs to.
 type Router struct {
+	// Ceremonies is called through QueueEvent, which is EventQueue.AddEvent. So its error cannot close the connection.
 	Ceremonies Receiver[wire.CeremonyFrame]
+	QueueEvent func(peer chain.ValidatorID, size int, run func())
 	Beacon     Receiver[wire.BeaconFrame]
 	Members    Receiver[wire.MemberReport]
 	Charge     func(peer chain.ValidatorID, cost time.Duration)
@@ -31,14 +33,14 @@ type Router struct {
 
 // PeerConnected implements Handler.
 func (r Router) PeerConnected(peer chain.ValidatorID) {
-	r.Ceremonies.PeerConnected(peer)
+	r.QueueEvent(peer, 0, func() { r.Ceremonies.PeerConnected(peer) })
 	r.Beacon.PeerConnected(peer)
 	r.Members.PeerConnected(peer)
 }
 
 // PeerDisconnected implements Handler.
 func (r Router) PeerDisconnected(peer chain.ValidatorID) {
-	r.Ceremonies.PeerDisconnected(peer)
+	r.QueueEvent(peer, 0, func() { r.Ceremonies.PeerDisconnected(peer) })
 	r.Beacon.PeerDisconnected(peer)
 	r.Members.PeerDisconnected(peer)
 }
@@ -58,7 +60,12 @@ func (r Router) HandleFrame(ctx context.Context, peer chain.ValidatorID, payload
 	}
 	switch content := frame.Payload.(type) {
 	case *wire.MeshFrame_Ceremony:
-		return r.Ceremonies.HandleFrame(ctx, peer, content.Ceremony)
+		r.QueueEvent(peer, len(payload), func() {
+			if err := r.Ceremonies.HandleFrame(ctx, peer, content.Ceremony); err != nil {
+				r.Charge(peer, unusableFrameCost)
+			}
+		})
+		return nil
 	case *wire.MeshFrame_Beacon:
 		return r.Beacon.HandleFrame(ctx, peer, content.Beacon)
 	case *wire.MeshFrame_Member:

@@ -20,6 +20,8 @@ func (r *countingReceiver[Frame]) HandleFrame(context.Context, chain.ValidatorID
 	return nil
 }
 
+func runAtOnce(_ chain.ValidatorID, _ int, run func()) { run() }
+
 func TestRouterDispatchesKnownPayloadsAndChargesOthers(t *testing.T) {
 	type outcome struct {
 		ceremonyCount, beaconCount, memberCount int
@@ -37,7 +39,7 @@ func TestRouterDispatchesKnownPayloadsAndChargesOthers(t *testing.T) {
 		ceremonies, beacon := &countingReceiver[wire.CeremonyFrame]{}, &countingReceiver[wire.BeaconFrame]{}
 		members := &countingReceiver[wire.MemberReport]{}
 		var charged time.Duration
-		router := Router{Ceremonies: ceremonies, Beacon: beacon, Members: members, Charge: func(_ chain.ValidatorID, cost time.Duration) { charged += cost }}
+		router := Router{Ceremonies: ceremonies, QueueEvent: runAtOnce, Beacon: beacon, Members: members, Charge: func(_ chain.ValidatorID, cost time.Duration) { charged += cost }}
 		router.PeerConnected(chain.ValidatorID{1})
 		router.PeerConnected(chain.ValidatorID{2})
 		router.PeerDisconnected(chain.ValidatorID{2})
@@ -54,7 +56,7 @@ func TestRouterDispatchesKnownPayloadsAndChargesOthers(t *testing.T) {
 func TestRouterHandlesEarliestRecordBeforePayload(t *testing.T) {
 	for recordError, expectedCount := range map[error]int{nil: 1, errors.New("invalid signature"): 0} {
 		ceremonies, countAtRecord := &countingReceiver[wire.CeremonyFrame]{}, -1
-		router := Router{Ceremonies: ceremonies, Charge: func(chain.ValidatorID, time.Duration) {}}
+		router := Router{Ceremonies: ceremonies, QueueEvent: runAtOnce, Charge: func(chain.ValidatorID, time.Duration) {}}
 		router.HandleEarliestRecord = func(chain.ValidatorID, *wire.GossipRecord) error {
 			countAtRecord = ceremonies.frameCount
 			return recordError

@@ -80,7 +80,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	defer r.endSessions(r.nodes)
 	for _, n := range r.nodes {
 		r.processes.WaitForPorts(ctx, []manifest.Node{n.Node}, portTimeout)
-		r.processes.SetOverrides(n.Node, launcher.Overrides{CommandPrefix: getPinningCommand(n.core), Environment: []string{"GOMAXPROCS=1"}})
+		r.processes.SetOverrides(n.Node, launcher.Overrides{CommandPrefix: getPinningCommand(n.core), Environment: []string{"GOMAXPROCS="}})
 	}
 	if err := r.startNodes(ctx, r.nodes); err != nil {
 		return err
