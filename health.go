@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"net"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -237,10 +236,9 @@ func (c *factCollector) addEpochs() {
 }
 
 func (c *factCollector) addRegistration() {
-	own, validators := c.node.key.Validator(), c.node.registry.Current().Validators
-	c.facts.ValidatorCount = len(validators)
-	index, found := slices.BinarySearchFunc(validators, own, func(a, b chain.Validator) int { return a.ID.Compare(b.ID) })
-	if found && validators[index].EncryptionKey != own.EncryptionKey {
+	own, registry := c.node.key.Validator(), c.node.registry.GetSnapshot()
+	c.facts.ValidatorCount = registry.CountValidators()
+	if registered, found := registry.FindValidator(own.ID); found && registered.EncryptionKey != own.EncryptionKey {
 		c.facts.WrongKeySource = "the registry"
 		return
 	}

@@ -44,7 +44,7 @@ func (n *Node) GetBeaconHealth(epoch uint64) (api.BeaconHealth, error) {
 
 // GetStatus returns the node's status.
 func (n *Node) GetStatus() api.Status {
-	registry, registryHash := n.registry.GetCurrentWithHash()
+	registry := n.registry.GetSnapshot()
 	traffic := n.transport.Stats()
 	current := n.evaluateHealth()
 	facts := current.facts
@@ -58,9 +58,9 @@ func (n *Node) GetStatus() api.Status {
 		Ready:                 true,
 		Addresses:             append([]string{}, facts.Reachability.Addresses...),
 		RecordCount:           n.gossip.RecordCount(),
-		ValidatorCount:        len(registry.Validators),
-		RegistryHeight:        registry.Height,
-		RegistryHash:          registryHash,
+		ValidatorCount:        registry.CountValidators(),
+		RegistryHeight:        registry.GetHeight(),
+		RegistryHash:          registry.GetHash(),
 		GossipPeerCount:       len(n.gossip.Peers()),
 		MeshPeerCount:         len(n.mesh.Peers()),
 		ExpectedMeshPeerCount: int(n.expectedMeshPeerCount.Load()),

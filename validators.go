@@ -3,7 +3,6 @@ package tuvara
 import (
 	"context"
 	"errors"
-	"slices"
 
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
@@ -40,9 +39,7 @@ func (n *Node) changeRegistry(apply func() error) error {
 
 // GetValidators returns the registry, sorted by ID.
 func (n *Node) GetValidators() chain.Registry {
-	registry := n.registry.Current()
-	registry.Validators = slices.Clone(registry.Validators)
-	return registry
+	return n.registry.GetSnapshot().CopyRegistry()
 }
 
 func (n *Node) openRegistry() (err error) {

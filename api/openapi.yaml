@@ -973,7 +973,7 @@ components:
         record_count: {$ref: "#/components/schemas/Unsigned"}
         validator_count: {$ref: "#/components/schemas/Unsigned"}
         registry_height: {$ref: "#/components/schemas/Unsigned"}
-        registry_hash: {$ref: "#/components/schemas/Hash", description: "SHA-256 of the registry's height as 8 big-endian bytes, then each validator's id and encryption_key in ascending order of id."}
+        registry_hash: {$ref: "#/components/schemas/Hash", description: "SHA-256 of the registry's height as 8 big-endian bytes, then 256 hashes, one for each value of an id's first byte: the SHA-256 of those validators' id and encryption_key, in ascending order of id."}
         gossip_peer_count: {$ref: "#/components/schemas/Unsigned"}
         mesh_peer_count: {$ref: "#/components/schemas/Unsigned"}
         expected_mesh_peer_count: {$ref: "#/components/schemas/Unsigned"}

@@ -26,7 +26,7 @@ const (
 
 // ChainState is the part of a chain's finalized state that its nodes need.
 type ChainState struct {
-	// Registry has the height at which the validator set last changed. Validators in ascending order of ID save a sort.
+	// Registry has the height at which the validator set last changed. Keep the validators' order between states, which makes a change cheap.
 	Registry chain.Registry
 	// Epochs lists, oldest first, every epoch from the oldest one whose rounds the chain still needs. That is at least
 	// the active epoch and all later ones, cancelled ones included.

@@ -2,8 +2,6 @@ package chain
 
 import (
 	"cmp"
-	"crypto/sha256"
-	"encoding/binary"
 	"errors"
 	"fmt"
 
@@ -23,16 +21,7 @@ type Registry struct {
 }
 
 // ComputeHash identifies the height and the validators. Their order is not significant.
-func (r *Registry) ComputeHash() Hash {
-	validators := r.getSortedValidators()
-	digest := sha256.New()
-	digest.Write(binary.BigEndian.AppendUint64(nil, r.Height))
-	for index := range validators {
-		digest.Write(validators[index].ID[:])
-		digest.Write(validators[index].EncryptionKey[:])
-	}
-	return Hash(digest.Sum(nil))
-}
+func (r *Registry) ComputeHash() Hash { return NewRegistrySnapshot(*r).GetHash() }
 
 type validatorJSON struct {
 	ID            string `json:"id"`

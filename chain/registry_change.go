@@ -100,28 +100,18 @@ func (r *Registry) Sort() Registry {
 
 func compareValidators(a, b Validator) int { return a.ID.Compare(b.ID) }
 
-func (r *Registry) getSortedValidators() []Validator {
-	if slices.IsSortedFunc(r.Validators, compareValidators) {
-		return r.Validators
-	}
-	return r.Sort().Validators
-}
-
-// ComputeChange returns the change from r to next, with both lists in ascending order.
-func (r *Registry) ComputeChange(next Registry) RegistryChange {
-	change := RegistryChange{Height: next.Height, PreviousHeight: r.Height}
-	before, after := r.getSortedValidators(), next.getSortedValidators()
+// addDifference extends c by the change between two lists that ascend by ID.
+func (c *RegistryChange) addDifference(before, after []Validator) {
 	for len(before) > 0 || len(after) > 0 {
 		switch {
 		case len(before) > 0 && len(after) > 0 && before[0] == after[0]:
 			before, after = before[1:], after[1:]
 		case len(after) == 0 || (len(before) > 0 && compareValidators(before[0], after[0]) <= 0):
-			change.Remove = append(change.Remove, before[0].ID)
+			c.Remove = append(c.Remove, before[0].ID)
 			before = before[1:]
 		default:
-			change.Add = append(change.Add, after[0])
+			c.Add = append(c.Add, after[0])
 			after = after[1:]
 		}
 	}
-	return change
 }

@@ -16,7 +16,7 @@ func TestComputedRegistryChangeSurvivesJSON(t *testing.T) {
 	before := chain.Registry{Height: 5, Validators: []chain.Validator{{ID: rekeyed}, {ID: removed}, {ID: kept}}}
 	after := chain.Registry{Height: 8, Validators: []chain.Validator{{ID: added}, {ID: kept}, newKey}}
 	expected := chain.RegistryChange{Height: 8, PreviousHeight: 5, Add: []chain.Validator{newKey, {ID: added}}, Remove: []chain.ValidatorID{removed, rekeyed}}
-	encoded, err := json.Marshal(before.ComputeChange(after))
+	encoded, err := json.Marshal(chain.NewRegistrySnapshot(before).ComputeChange(chain.NewRegistrySnapshot(after)))
 	var actual chain.RegistryChange
 	if err == nil {
 		err = json.Unmarshal(encoded, &actual)

@@ -36,10 +36,8 @@ type Registry struct {
 	writeMutex sync.Mutex
 	storage    storage
 
-	mutex   sync.RWMutex
-	current chain.Registry // sorted by ID
-	// getHash computes the hash of current at most once.
-	getHash  func() chain.Hash
+	mutex    sync.RWMutex
+	current  *chain.RegistrySnapshot
 	members  addresstable.Registry
 	admitted addresstable.Registry
 	// roundSources may hold beacon rounds that this node lacks, and shareSources a transcript.
@@ -54,14 +52,9 @@ func Open(config Config) (*Registry, error) {
 	if err != nil {
 		return nil, fmt.Errorf("load the stored registry: %w", err)
 	}
-	r.setCurrent(current)
+	r.current = chain.NewRegistrySnapshot(current)
 	r.admitted = listIDs(current.Validators)
 	return r, nil
-}
-
-func (r *Registry) setCurrent(current chain.Registry) {
-	r.current = current
-	r.getHash = sync.OnceValue(current.ComputeHash)
 }
 
 // Replace stores next and then admits its validators. The order of validators is not significant.
@@ -75,19 +68,19 @@ func (r *Registry) storeRegistry(next chain.Registry, isForced bool) error {
 	if err := next.Validate(); err != nil {
 		return api.Errorf(api.ErrInvalid, "%w", err)
 	}
-	next = next.Sort()
+	snapshot := chain.NewRegistrySnapshot(next)
 	r.writeMutex.Lock()
 	defer r.writeMutex.Unlock()
 	switch {
-	case next.Height == r.current.Height && slices.Equal(next.Validators, r.current.Validators):
+	case snapshot.GetHash() == r.current.GetHash():
 		return nil
 	case isForced:
-	case next.Height < r.current.Height:
-		return api.Errorf(api.ErrConflict, "height %d is below the registry's height %d; force=true replaces a mistaken height", next.Height, r.current.Height)
-	case next.Height == r.current.Height:
+	case next.Height < r.current.GetHeight():
+		return api.Errorf(api.ErrConflict, "height %d is below the registry's height %d; force=true replaces a mistaken height", next.Height, r.current.GetHeight())
+	case next.Height == r.current.GetHeight():
 		return api.Errorf(api.ErrConflict, "height %d is already stored with different validators", next.Height)
 	}
-	return r.commitChange(r.current.ComputeChange(next), next)
+	return r.commitChange(r.current.ComputeChange(snapshot), snapshot)
 }
 
 // ApplyChange is [Registry.Replace] for a change of the registry that has its previous height.
@@ -95,43 +88,28 @@ func (r *Registry) ApplyChange(change chain.RegistryChange) error {
 	if err := change.Validate(); err != nil {
 		return api.Errorf(api.ErrInvalid, "%w", err)
 	}
-	removed := addresstable.NewRegistry(change.Remove)
-	change.Remove = removed
-	change.Add = (&chain.Registry{Validators: change.Add}).Sort().Validators
 	r.writeMutex.Lock()
 	defer r.writeMutex.Unlock()
-	if change.PreviousHeight != r.current.Height {
-		return api.Errorf(api.ErrConflict, "previous_height is %d, but the registry has height %d; PUT the whole registry", change.PreviousHeight, r.current.Height)
+	next, err := r.current.ApplyChange(change)
+	if err != nil {
+		return api.Errorf(api.ErrConflict, "%w", err)
 	}
-	current := wrapValidators(r.current.Validators)
-	for _, id := range removed {
-		if !current.containsID(id) {
-			return api.Errorf(api.ErrConflict, "remove has %s, which is not in the registry at height %d", id, r.current.Height)
-		}
-	}
-	for _, validator := range change.Add {
-		if current.containsID(validator.ID) && !removed.Contains(validator.ID) {
-			return api.Errorf(api.ErrConflict, "add has %s, which is already in the registry at height %d; to change its key, also list it in remove",
-				validator.ID, r.current.Height)
-		}
-	}
-	next := chain.Registry{Height: change.Height, Validators: current.applyChange(removed, change.Add)}
-	if count := len(next.Validators); count < 1 || count > chain.MaxValidatorCount {
+	if count := next.CountValidators(); count < 1 || count > chain.MaxValidatorCount {
 		return api.Errorf(api.ErrInvalid, "the registry would have %d validators, expected 1 to %d", count, chain.MaxValidatorCount)
 	}
 	return r.commitChange(change, next)
 }
 
-// commitChange requires the writeMutex. next is the result of change, whose lists ascend.
-func (r *Registry) commitChange(change chain.RegistryChange, next chain.Registry) error {
+// commitChange requires the writeMutex. next is the result of change.
+func (r *Registry) commitChange(change chain.RegistryChange, next *chain.RegistrySnapshot) error {
 	if err := r.storage.writeChange(change, next); err != nil {
-		return fmt.Errorf("store the registry at height %d: %w", next.Height, err)
+		return fmt.Errorf("store the registry at height %d: %w", change.Height, err)
 	}
 	r.mutex.Lock()
-	r.setCurrent(next)
+	r.current = next
 	r.updateAdmission(slices.Concat(change.Remove, listIDs(change.Add)))
 	r.mutex.Unlock()
-	r.config.OnHeight(next.Height)
+	r.config.OnHeight(change.Height)
 	return nil
 }
 
@@ -160,8 +138,10 @@ func (r *Registry) replaceSet(set *addresstable.Registry, ids []chain.ValidatorI
 
 // updateAdmission requires the mutex. Only the identities in affected may have gained or lost a reason for their admission.
 func (r *Registry) updateAdmission(affected []chain.ValidatorID) {
-	validators := wrapValidators(r.current.Validators)
-	isCurrent := func(id chain.ValidatorID) bool { return validators.containsID(id) || r.members.Contains(id) }
+	isCurrent := func(id chain.ValidatorID) bool {
+		_, isRegistered := r.current.FindValidator(id)
+		return isRegistered || r.members.Contains(id)
+	}
 	var admission, former setChange
 	for _, id := range addresstable.NewRegistry(affected) {
 		admission.noteMembership(r.admitted, id, isCurrent(id) || r.roundSources.Contains(id) || r.shareSources.Contains(id))
@@ -200,19 +180,11 @@ func (r *Registry) Admitted() []chain.ValidatorID {
 	return r.admitted
 }
 
-// Current returns the registry, sorted by ID. The caller must not modify its Validators.
-func (r *Registry) Current() chain.Registry {
+// GetSnapshot returns the current registry.
+func (r *Registry) GetSnapshot() *chain.RegistrySnapshot {
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
 	return r.current
-}
-
-// GetCurrentWithHash returns [Registry.Current] and its hash.
-func (r *Registry) GetCurrentWithHash() (chain.Registry, chain.Hash) {
-	r.mutex.RLock()
-	current, getHash := r.current, r.getHash
-	r.mutex.RUnlock()
-	return current, getHash()
 }
 
 func listIDs(validators []chain.Validator) []chain.ValidatorID {

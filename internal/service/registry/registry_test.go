@@ -85,7 +85,7 @@ func TestOnlyAHigherValidRegistryIsStored(t *testing.T) {
 		t.Errorf("OnHeight received %v, expected [5]", f.heights)
 	}
 	_ = f.config.Store.Close()
-	if reopened := openFixture(t, directory).Current(); reopened.Height != 5 || !slices.Equal(reopened.Validators, makeRegistry(5, 1, 3).Validators) {
+	if reopened := openFixture(t, directory).GetSnapshot().CopyRegistry(); reopened.Height != 5 || !slices.Equal(reopened.Validators, makeRegistry(5, 1, 3).Validators) {
 		t.Errorf("reopened registry is %v", reopened)
 	}
 }
@@ -120,8 +120,8 @@ func TestMemberStaysAdmittedAfterLeavingTheRegistry(t *testing.T) {
 func TestFailedWriteHasNoEffect(t *testing.T) {
 	f := openFixture(t, t.TempDir())
 	_ = f.config.Store.Close()
-	if err := f.Replace(makeRegistry(1, 3)); err == nil || f.Current().Height != 0 || f.IsAdmitted(chain.ValidatorID{3}) || f.heights != nil {
-		t.Errorf("error %v, registry %v", err, f.Current())
+	if err := f.Replace(makeRegistry(1, 3)); err == nil || f.GetSnapshot().CopyRegistry().Height != 0 || f.IsAdmitted(chain.ValidatorID{3}) || f.heights != nil {
+		t.Errorf("error %v, registry %v", err, f.GetSnapshot().CopyRegistry())
 	}
 }
 
@@ -144,8 +144,8 @@ func TestChangeMustFitTheRegistry(t *testing.T) {
 			t.Fatalf("step %d: error %v, expected %v", index, err, step.expected)
 		}
 	}
-	if !slices.Equal(f.heights, []uint64{5}) || !slices.Equal(f.Current().Validators, listValidators(2, 3, 4)) {
-		t.Errorf("the heights are %v and the registry is %v, expected validators 2 to 4 at height 5", f.heights, f.Current())
+	if !slices.Equal(f.heights, []uint64{5}) || !slices.Equal(f.GetSnapshot().CopyRegistry().Validators, listValidators(2, 3, 4)) {
+		t.Errorf("the heights are %v and the registry is %v, expected validators 2 to 4 at height 5", f.heights, f.GetSnapshot().CopyRegistry())
 	}
 }
 
@@ -158,7 +158,7 @@ func TestChangesGiveTheSameStateAsWholeRegistries(t *testing.T) {
 		}
 		return validators
 	}
-	expected := f.Current()
+	expected := f.GetSnapshot().CopyRegistry()
 	var members, retained, roundSources, shareSources []chain.ValidatorID
 	for height := uint64(1); height <= 300; height++ {
 		switch random.IntN(6) {
@@ -177,7 +177,7 @@ func TestChangesGiveTheSameStateAsWholeRegistries(t *testing.T) {
 			f.SetRetainedMembers(retained, shareSources)
 		default:
 			next := chain.Registry{Height: height, Validators: drawValidators()}
-			require.NoError(t, f.ApplyChange(expected.ComputeChange(next)))
+			require.NoError(t, f.ApplyChange(chain.NewRegistrySnapshot(expected).ComputeChange(chain.NewRegistrySnapshot(next))))
 			expected = next
 		}
 		current := addresstable.NewRegistry(slices.Concat(listIDs(expected.Validators), members))
@@ -189,7 +189,7 @@ func TestChangesGiveTheSameStateAsWholeRegistries(t *testing.T) {
 		reloaded, err := Open(f.config)
 		require.NoError(t, err)
 		for _, actual := range []*Registry{f.Registry, reloaded} {
-			if registry, hash := actual.GetCurrentWithHash(); hash != expected.ComputeHash() || !slices.Equal(registry.Validators, expected.Sort().Validators) {
+			if registry, hash := actual.GetSnapshot().CopyRegistry(), actual.GetSnapshot().GetHash(); hash != expected.ComputeHash() || !slices.Equal(registry.Validators, expected.Sort().Validators) {
 				t.Fatalf("step %d: the registry is %v, expected %v", height, registry, expected)
 			}
 		}

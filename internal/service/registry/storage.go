@@ -49,12 +49,14 @@ func (s *storage) loadRegistry(genesis []chain.Validator) (registry chain.Regist
 }
 
 // writeChange stores change, whose result is next, in one commit.
-func (s *storage) writeChange(change chain.RegistryChange, next chain.Registry) error {
-	records := []store.Record{{Bucket: registryBucket, Key: []byte(heightKey), Value: binary.BigEndian.AppendUint64(nil, next.Height)}}
+func (s *storage) writeChange(change chain.RegistryChange, next *chain.RegistrySnapshot) error {
+	records := []store.Record{{Bucket: registryBucket, Key: []byte(heightKey), Value: binary.BigEndian.AppendUint64(nil, next.GetHeight())}}
 	if !s.hasValidators {
-		change = chain.RegistryChange{Add: next.Validators}
+		change = chain.RegistryChange{Add: next.CopyRegistry().Validators}
 		records = append(records, store.Record{Bucket: registryBucket, Key: []byte(olderJSONKey)})
 	}
+	// The database inserts ascending keys in linear time, and others in quadratic time.
+	change.Add = (&chain.Registry{Validators: change.Add}).Sort().Validators
 	for _, id := range change.Remove {
 		records = append(records, store.Record{Bucket: validatorBucket, Key: id[:]})
 	}
