@@ -1,6 +1,6 @@
 // Command member measures one real member's CPU time and peak memory without a burn, in a first epoch and in a handover
 // that replaces a third. The other members are scripted in this process, so a committee of 1,000 needs two cores. They
-// neither gossip nor sign rounds.
+// do not gossip. With -block-interval it also measures how long the first epoch's rounds spend in the member.
 package main
 
 import (
@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -42,6 +43,7 @@ type options struct {
 	memberCount, silentCount int
 	protocolVersion          uint
 	dealers                  string
+	blockInterval            time.Duration
 	commandPrefix            string
 	profileDirectory         string
 	restarts, polls          bool
@@ -52,6 +54,7 @@ type cost struct {
 	cpuSeconds      float64
 	peakMemoryBytes uint64
 	epoch           api.Epoch
+	announcement    *chain.Announcement
 	// origin is the time from which the phases count, and details what the options have added.
 	origin  time.Time
 	details string
@@ -68,9 +71,10 @@ func main() {
 	flag.StringVar(&o.profileDirectory, "profile", "", "existing directory for the member's CPU and heap profiles of the handover")
 	flag.BoolVar(&o.restarts, "restart", false, "kill the member at its first vote of the handover, empty its page cache, and measure from its restart")
 	flag.BoolVar(&o.polls, "poll", false, "request the status, the health and the metrics during the handover, and print the slowest replies")
+	flag.DurationVar(&o.blockInterval, "block-interval", 0, "time between rounds during the handover, or 0 for none")
 	flag.Parse()
 	if flag.NArg() == 0 || o.memberCount < chain.MinCommitteeSize || o.silentCount < 0 || o.silentCount > (o.memberCount-1)/3 {
-		log.Fatal("usage: member [-members N] [-silent 0..(N-1)/3] [-version V] [-dealers threshold] [-prefix COMMAND] [-profile DIRECTORY] [-restart] [-poll] TUVARA_EXECUTABLE...")
+		log.Fatal("usage: member [-members N] [-silent 0..(N-1)/3] [-version V] [-dealers threshold] [-block-interval D] [-prefix COMMAND] [-profile DIRECTORY] [-restart] [-poll] TUVARA_EXECUTABLE...")
 	}
 	for _, binary := range flag.Args() {
 		first, handover, err := measureMember(binary, o)
@@ -99,6 +103,7 @@ type benchmark struct {
 	member    manifest.Node
 	client    *api.Client
 	peers     map[chain.ValidatorID]*peer
+	rounds    atomic.Pointer[roundDriver]
 }
 
 func measureMember(binary string, o options) (first, handover cost, err error) {
@@ -140,9 +145,12 @@ func (b *benchmark) runEpochs(ctx context.Context) (first, handover cost, err er
 	// The cost of checking a dealing grows with the share index.
 	b.member = b.network.Nodes[b.memberCount/3+b.memberCount*59/100-1]
 	b.client = api.NewClient(b.member.APIAddress, b.network.Token)
-	b.processes.SetOverrides(b.member, launcher.Overrides{CommandPrefix: strings.Fields(b.commandPrefix), Environment: []string{"GOMAXPROCS=1"}})
+	b.processes.SetOverrides(b.member, launcher.Overrides{CommandPrefix: strings.Fields(b.commandPrefix), Environment: []string{"GOMAXPROCS="}})
 	if err := errors.Join(b.processes.Start(b.member), observer.Sleep(ctx, startupTime)); err != nil {
 		return first, handover, err
+	}
+	if b.blockInterval > 0 {
+		return b.runEpochsWithRounds(ctx)
 	}
 	if first, err = b.runEpoch(ctx, epochPlan{number: 1, timeout: b.computeFirstTimeout(), period: chain.BeaconPeriod(time.Hour)}); err != nil {
 		return first, handover, err
@@ -150,6 +158,11 @@ func (b *benchmark) runEpochs(ctx context.Context) (first, handover cost, err er
 	if err := observer.Sleep(ctx, time.Until(first.epoch.EpochStart)+settleTime); err != nil {
 		return first, handover, err
 	}
+	handover, err = b.runHandover(ctx)
+	return first, handover, err
+}
+
+func (b *benchmark) runHandover(ctx context.Context) (handover cost, err error) {
 	var profiles errgroup.Group
 	if b.profileDirectory != "" {
 		profiles.Go(func() error { return b.saveProfile(ctx, api.ProfileCPU, 2*b.computeLeadTime()) })
@@ -168,7 +181,7 @@ func (b *benchmark) runEpochs(ctx context.Context) (first, handover cost, err er
 	if err == nil && b.profileDirectory != "" {
 		err = b.saveProfile(ctx, "heap", 0)
 	}
-	return first, handover, errors.Join(err, profiles.Wait())
+	return handover, errors.Join(err, profiles.Wait())
 }
 
 func (o options) computeLeadTime() time.Duration {
@@ -227,7 +240,7 @@ func (b *benchmark) runEpoch(ctx context.Context, plan epochPlan) (cost, error) 
 	if err := errors.Join(beforeErr, announceErr, b.connectPeers(ctx, scripts)); err != nil {
 		return cost{}, err
 	}
-	result := cost{origin: start}
+	result := cost{announcement: announcement, origin: start}
 	if plan.withheld != nil {
 		before = 0
 		if result, err = b.restartMember(ctx, scripts, plan.withheld); err != nil {

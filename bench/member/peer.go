@@ -26,11 +26,12 @@ const maxQueuedFrames = 64
 
 // peer is the connection of a scripted member.
 type peer struct {
-	key   *keyfile.Key
-	delay time.Duration
-	local *transport.Transport
-	conn  atomic.Pointer[transport.Conn]
-	queue chan delayedFrame
+	key    *keyfile.Key
+	delay  time.Duration
+	rounds *atomic.Pointer[roundDriver]
+	local  *transport.Transport
+	conn   atomic.Pointer[transport.Conn]
+	queue  chan delayedFrame
 	// current is the peer's part in the newest ceremony that has it as a member. It ignores frames of other ceremonies.
 	current atomic.Pointer[script]
 }
@@ -64,7 +65,7 @@ func (b *benchmark) preparePeers(announcement *chain.Announcement, members []man
 			if err != nil {
 				return nil, err
 			}
-			b.peers[node.ID()] = &peer{key: key, delay: rand.N(maxDelay), queue: make(chan delayedFrame, maxQueuedFrames)}
+			b.peers[node.ID()] = &peer{key: key, delay: rand.N(maxDelay), rounds: &b.rounds, queue: make(chan delayedFrame, maxQueuedFrames)}
 		}
 		current := &script{peer: b.peers[node.ID()], scriptedCeremony: shared, position: index + 1, isSilent: index < plan.silentCount}
 		if dealings[index] != nil {
@@ -135,6 +136,9 @@ func (p *peer) answerFrames(conn *transport.Conn) {
 		}
 		var frame wire.MeshFrame
 		err = wire.Unmarshal(payload, &frame)
+		if driver := p.rounds.Load(); driver != nil && frame.GetBeacon().GetPartialSignature() != nil {
+			driver.answerPartial(frame.GetBeacon().GetRound())
+		}
 		current := p.current.Load()
 		if err == nil && bytes.Equal(frame.GetCeremony().GetCeremonyId(), current.id[:]) {
 			err = current.handleFrame(frame.GetCeremony())
