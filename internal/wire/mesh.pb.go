@@ -142,6 +142,7 @@ type CeremonyFrame struct {
 	//	*CeremonyFrame_FetchRequest
 	//	*CeremonyFrame_LivenessCheck
 	//	*CeremonyFrame_RelayRequest
+	//	*CeremonyFrame_HeldPrevotes
 	//	*CeremonyFrame_DealingStatus
 	Payload       isCeremonyFrame_Payload `protobuf_oneof:"payload"`
 	unknownFields protoimpl.UnknownFields
@@ -246,6 +247,15 @@ func (x *CeremonyFrame) GetRelayRequest() *RelayRequest {
 	return nil
 }
 
+func (x *CeremonyFrame) GetHeldPrevotes() *HeldPrevotes {
+	if x != nil {
+		if x, ok := x.Payload.(*CeremonyFrame_HeldPrevotes); ok {
+			return x.HeldPrevotes
+		}
+	}
+	return nil
+}
+
 func (x *CeremonyFrame) GetDealingStatus() *DealingStatus {
 	if x != nil {
 		if x, ok := x.Payload.(*CeremonyFrame_DealingStatus); ok {
@@ -283,6 +293,10 @@ type CeremonyFrame_RelayRequest struct {
 	RelayRequest *RelayRequest `protobuf:"bytes,7,opt,name=relay_request,json=relayRequest,proto3,oneof"`
 }
 
+type CeremonyFrame_HeldPrevotes struct {
+	HeldPrevotes *HeldPrevotes `protobuf:"bytes,10,opt,name=held_prevotes,json=heldPrevotes,proto3,oneof"`
+}
+
 type CeremonyFrame_DealingStatus struct {
 	DealingStatus *DealingStatus `protobuf:"bytes,12,opt,name=dealing_status,json=dealingStatus,proto3,oneof"`
 }
@@ -298,6 +312,8 @@ func (*CeremonyFrame_FetchRequest) isCeremonyFrame_Payload() {}
 func (*CeremonyFrame_LivenessCheck) isCeremonyFrame_Payload() {}
 
 func (*CeremonyFrame_RelayRequest) isCeremonyFrame_Payload() {}
+
+func (*CeremonyFrame_HeldPrevotes) isCeremonyFrame_Payload() {}
 
 func (*CeremonyFrame_DealingStatus) isCeremonyFrame_Payload() {}
 
@@ -874,6 +890,76 @@ func (x *RelayRequest) GetAuthors() []byte {
 	return nil
 }
 
+// HeldPrevotes precedes the sender's round change. A member that is locked on this ballot then forwards only the other prevotes.
+type HeldPrevotes struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Stage uint32                 `protobuf:"varint,1,opt,name=stage,proto3" json:"stage,omitempty"`
+	Round uint32                 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
+	Value []byte                 `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
+	// Bit i%8 of byte i/8 selects position i+1.
+	Authors       []byte `protobuf:"bytes,4,opt,name=authors,proto3" json:"authors,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HeldPrevotes) Reset() {
+	*x = HeldPrevotes{}
+	mi := &file_mesh_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HeldPrevotes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HeldPrevotes) ProtoMessage() {}
+
+func (x *HeldPrevotes) ProtoReflect() protoreflect.Message {
+	mi := &file_mesh_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HeldPrevotes.ProtoReflect.Descriptor instead.
+func (*HeldPrevotes) Descriptor() ([]byte, []int) {
+	return file_mesh_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *HeldPrevotes) GetStage() uint32 {
+	if x != nil {
+		return x.Stage
+	}
+	return 0
+}
+
+func (x *HeldPrevotes) GetRound() uint32 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *HeldPrevotes) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+func (x *HeldPrevotes) GetAuthors() []byte {
+	if x != nil {
+		return x.Authors
+	}
+	return nil
+}
+
 var File_mesh_proto protoreflect.FileDescriptor
 
 const file_mesh_proto_rawDesc = "" +
@@ -885,7 +971,7 @@ const file_mesh_proto_rawDesc = "" +
 	"\x06beacon\x18\x02 \x01(\v2\x16.tuvara.v1.BeaconFrameH\x00R\x06beacon\x121\n" +
 	"\x06member\x18\b \x01(\v2\x17.tuvara.v1.MemberReportH\x00R\x06member\x12@\n" +
 	"\x0fearliest_record\x18\t \x01(\v2\x17.tuvara.v1.GossipRecordR\x0eearliestRecordB\t\n" +
-	"\apayload\"\x80\x04\n" +
+	"\apayload\"\xc0\x04\n" +
 	"\rCeremonyFrame\x12\x1f\n" +
 	"\vceremony_id\x18\x01 \x01(\fR\n" +
 	"ceremonyId\x12/\n" +
@@ -894,7 +980,9 @@ const file_mesh_proto_rawDesc = "" +
 	"\tinventory\x18\x04 \x01(\v2\x14.tuvara.v1.InventoryH\x00R\tinventory\x12>\n" +
 	"\rfetch_request\x18\x05 \x01(\v2\x17.tuvara.v1.FetchRequestH\x00R\ffetchRequest\x12A\n" +
 	"\x0eliveness_check\x18\x06 \x01(\v2\x18.tuvara.v1.LivenessCheckH\x00R\rlivenessCheck\x12>\n" +
-	"\rrelay_request\x18\a \x01(\v2\x17.tuvara.v1.RelayRequestH\x00R\frelayRequest\x12A\n" +
+	"\rrelay_request\x18\a \x01(\v2\x17.tuvara.v1.RelayRequestH\x00R\frelayRequest\x12>\n" +
+	"\rheld_prevotes\x18\n" +
+	" \x01(\v2\x17.tuvara.v1.HeldPrevotesH\x00R\fheldPrevotes\x12A\n" +
 	"\x0edealing_status\x18\f \x01(\v2\x18.tuvara.v1.DealingStatusH\x00R\rdealingStatusB\t\n" +
 	"\apayloadJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
 	"\"\xd0\x01\n" +
@@ -942,7 +1030,12 @@ const file_mesh_proto_rawDesc = "" +
 	"\bis_reply\x18\x01 \x01(\bR\aisReply\x12-\n" +
 	"\x12lacks_announcement\x18\x02 \x01(\bR\x11lacksAnnouncement\"(\n" +
 	"\fRelayRequest\x12\x18\n" +
-	"\aauthors\x18\x01 \x01(\fR\aauthorsB.Z,github.com/tuvara-chain/tuvara/internal/wireb\x06proto3"
+	"\aauthors\x18\x01 \x01(\fR\aauthors\"j\n" +
+	"\fHeldPrevotes\x12\x14\n" +
+	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x14\n" +
+	"\x05round\x18\x02 \x01(\rR\x05round\x12\x14\n" +
+	"\x05value\x18\x03 \x01(\fR\x05value\x12\x18\n" +
+	"\aauthors\x18\x04 \x01(\fR\aauthorsB.Z,github.com/tuvara-chain/tuvara/internal/wireb\x06proto3"
 
 var (
 	file_mesh_proto_rawDescOnce sync.Once
@@ -956,7 +1049,7 @@ func file_mesh_proto_rawDescGZIP() []byte {
 	return file_mesh_proto_rawDescData
 }
 
-var file_mesh_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_mesh_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_mesh_proto_goTypes = []any{
 	(*MeshFrame)(nil),        // 0: tuvara.v1.MeshFrame
 	(*CeremonyFrame)(nil),    // 1: tuvara.v1.CeremonyFrame
@@ -968,30 +1061,32 @@ var file_mesh_proto_goTypes = []any{
 	(*FetchRequest)(nil),     // 7: tuvara.v1.FetchRequest
 	(*LivenessCheck)(nil),    // 8: tuvara.v1.LivenessCheck
 	(*RelayRequest)(nil),     // 9: tuvara.v1.RelayRequest
-	(*BeaconFrame)(nil),      // 10: tuvara.v1.BeaconFrame
-	(*MemberReport)(nil),     // 11: tuvara.v1.MemberReport
-	(*GossipRecord)(nil),     // 12: tuvara.v1.GossipRecord
-	(*DealingStatus)(nil),    // 13: tuvara.v1.DealingStatus
+	(*HeldPrevotes)(nil),     // 10: tuvara.v1.HeldPrevotes
+	(*BeaconFrame)(nil),      // 11: tuvara.v1.BeaconFrame
+	(*MemberReport)(nil),     // 12: tuvara.v1.MemberReport
+	(*GossipRecord)(nil),     // 13: tuvara.v1.GossipRecord
+	(*DealingStatus)(nil),    // 14: tuvara.v1.DealingStatus
 }
 var file_mesh_proto_depIdxs = []int32{
 	1,  // 0: tuvara.v1.MeshFrame.ceremony:type_name -> tuvara.v1.CeremonyFrame
-	10, // 1: tuvara.v1.MeshFrame.beacon:type_name -> tuvara.v1.BeaconFrame
-	11, // 2: tuvara.v1.MeshFrame.member:type_name -> tuvara.v1.MemberReport
-	12, // 3: tuvara.v1.MeshFrame.earliest_record:type_name -> tuvara.v1.GossipRecord
+	11, // 1: tuvara.v1.MeshFrame.beacon:type_name -> tuvara.v1.BeaconFrame
+	12, // 2: tuvara.v1.MeshFrame.member:type_name -> tuvara.v1.MemberReport
+	13, // 3: tuvara.v1.MeshFrame.earliest_record:type_name -> tuvara.v1.GossipRecord
 	3,  // 4: tuvara.v1.CeremonyFrame.batch:type_name -> tuvara.v1.MessageBatch
 	4,  // 5: tuvara.v1.CeremonyFrame.inventory_request:type_name -> tuvara.v1.InventoryRequest
 	5,  // 6: tuvara.v1.CeremonyFrame.inventory:type_name -> tuvara.v1.Inventory
 	7,  // 7: tuvara.v1.CeremonyFrame.fetch_request:type_name -> tuvara.v1.FetchRequest
 	8,  // 8: tuvara.v1.CeremonyFrame.liveness_check:type_name -> tuvara.v1.LivenessCheck
 	9,  // 9: tuvara.v1.CeremonyFrame.relay_request:type_name -> tuvara.v1.RelayRequest
-	13, // 10: tuvara.v1.CeremonyFrame.dealing_status:type_name -> tuvara.v1.DealingStatus
-	6,  // 11: tuvara.v1.Inventory.author_sets:type_name -> tuvara.v1.AuthorSet
-	6,  // 12: tuvara.v1.FetchRequest.author_sets:type_name -> tuvara.v1.AuthorSet
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	10, // 10: tuvara.v1.CeremonyFrame.held_prevotes:type_name -> tuvara.v1.HeldPrevotes
+	14, // 11: tuvara.v1.CeremonyFrame.dealing_status:type_name -> tuvara.v1.DealingStatus
+	6,  // 12: tuvara.v1.Inventory.author_sets:type_name -> tuvara.v1.AuthorSet
+	6,  // 13: tuvara.v1.FetchRequest.author_sets:type_name -> tuvara.v1.AuthorSet
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_mesh_proto_init() }
@@ -1015,6 +1110,7 @@ func file_mesh_proto_init() {
 		(*CeremonyFrame_FetchRequest)(nil),
 		(*CeremonyFrame_LivenessCheck)(nil),
 		(*CeremonyFrame_RelayRequest)(nil),
+		(*CeremonyFrame_HeldPrevotes)(nil),
 		(*CeremonyFrame_DealingStatus)(nil),
 	}
 	type x struct{}
@@ -1023,7 +1119,7 @@ func file_mesh_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_mesh_proto_rawDesc), len(file_mesh_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -251,14 +251,15 @@ func (a *Agreement) GetLock() (Ballot, bool) {
 }
 
 // GetJustification returns a ballot of an earlier round whose prevote quorum the other members need: the one that this
-// member has proposed again in the current round, or else its lock.
+// member has proposed again in the current round, or else its lock. A round counts as earlier once f+1 members ask to leave
+// it, because malicious requests can take the others to the next round long before this member.
 func (a *Agreement) GetJustification() (Ballot, bool) {
 	ballot, hasBallot := a.GetLock()
 	if a.highestQuorum != nil && a.hasSigned(StepProposal) {
 		ballot = *a.highestQuorum
 		hasBallot = true
 	}
-	return ballot, hasBallot && ballot.Round < a.GetRound()
+	return ballot, hasBallot && ballot.Round < max(a.GetRound(), a.supported.round)
 }
 
 // ListCandidateValues returns the values whose content this member needs: the decision, or else the values that it may

@@ -20,6 +20,8 @@ const (
 	hashCost           = 200 * time.Nanosecond
 	messageCost        = 3 * time.Microsecond
 	signatureCheckCost = 100 * time.Microsecond
+	// memberScanCost covers one bit of a bitmap of members.
+	memberScanCost = 25 * time.Nanosecond
 	// storageCost covers one message's part of a commit and of the syncs that follow it.
 	storageCost = 100 * time.Microsecond
 	// decodingCost covers decoding, hashing, sorting and looking up one received message, and collecting its garbage.
@@ -154,7 +156,7 @@ func (a *admission) receiveMessage(sender int, message *Message, signingBytes []
 	a.accept(message)
 	if message.Kind == KindRoundChange {
 		// Its author can replace it any number of times.
-		if sender == message.Author && !a.isRelayable(message) {
+		if sender == message.Author && a.isDistantRoundChange(message) {
 			return distantRoundChangeCost, nil
 		}
 		return signatureCheckCost + storageCost, nil
@@ -217,14 +219,31 @@ func (a *admission) checkTicket(message *Message) error {
 	return nil
 }
 
-// isRelayable excludes round changes far ahead of this member. Their author can sign any number of them, and the
-// subscriber would charge this member for each.
-func (a *admission) isRelayable(message *Message) bool {
+// listRelayable returns what a relay forwards when it admits a message. The exchange of dealings moves each dealer's first one,
+// so a relay forwards that only with a second.
+func (a *admission) listRelayable(message *Message) []*Message {
+	if message.Kind == KindDealing {
+		switch held := a.transcript.listByAuthor(KindDealing, message.Author); {
+		case len(held) < 2 || !a.isWhole(message):
+			return nil
+		case len(held) == 2:
+			return held
+		}
+	}
+	if a.isStoredValue(message) || a.isDistantRoundChange(message) {
+		return nil
+	}
+	return []*Message{message}
+}
+
+// isDistantRoundChange selects round changes far ahead of this member. Their author can sign any number of them, and a
+// subscriber would charge its relay for each.
+func (a *admission) isDistantRoundChange(message *Message) bool {
 	if message.Kind != KindRoundChange {
-		return !a.isStoredValue(message) && a.isWhole(message)
+		return false
 	}
 	state := a.selectStage(message.Stage).agreement
-	return message.Round <= max(state.GetRound(), state.GetRequestedRound(a.self))+1
+	return message.Round > max(state.GetRound(), state.GetRequestedRound(a.self))+1
 }
 
 func (a *admission) checkComplaint(complaint *Message) complaintVerdict {
@@ -313,23 +332,29 @@ func (a *admission) listAdvertised(group messageGroup) []transcriptsync.Entry {
 	messages := a.transcript.byGroup[group]
 	entries := make([]transcriptsync.Entry, 0, len(messages))
 	for _, message := range messages {
-		switch {
-		case !a.isAdvertised(message):
-		case a.isStoredValue(message):
-			entries = append(entries, transcriptsync.Entry{Hash: a.transcript.getKey(message)})
-		default:
-			entries = append(entries, transcriptsync.Entry{Hash: message.Hash, Round: message.Round, Author: message.Author})
+		if a.isAdvertised(message) {
+			entry := transcriptsync.Entry{Hash: a.transcript.getKey(message), Round: message.Round, Author: message.Author, Listing: a.selectListing(message)}
+			entries = append(entries, entry)
 		}
 	}
 	return entries
 }
 
-// isAdvertised selects of a blocked member's messages one violation and what is necessary, so that honest members do not keep
-// fetching each other's variants. Each member can store a value of its own, so it selects only those that may be decided.
-func (a *admission) isAdvertised(message *Message) bool {
-	if a.isStoredValue(message) {
-		return a.hasSupportedValue(message)
+// selectListing spreads only the stored values that may be decided, because each member can have one of its own.
+func (a *admission) selectListing(message *Message) transcriptsync.Listing {
+	switch {
+	case !a.isStoredValue(message):
+		return transcriptsync.ListedByAuthor
+	case a.hasSupportedValue(message):
+		return transcriptsync.ListedByHash
+	default:
+		return transcriptsync.ListedForAuthor
 	}
+}
+
+// isAdvertised selects of a blocked member's messages one violation and what is necessary, so that honest members do not keep
+// fetching each other's variants.
+func (a *admission) isAdvertised(message *Message) bool {
 	return a.transcript.blockedCount == 0 || !a.transcript.isBlocked(message.Author) || a.isNecessary(message) ||
 		slices.Contains(a.transcript.violations[message.Author][0].messages, message)
 }

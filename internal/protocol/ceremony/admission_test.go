@@ -160,6 +160,10 @@ func FuzzHandleFrame(fuzz *testing.F) {
 			fuzz.Add(wire.Marshal(seed.buildBatchFrame(seed.signAs(2, Message{Kind: kind, Stage: stage}))))
 		}
 	}
+	fuzz.Add(wire.Marshal(seed.buildHeldPrevotesFrame(&wire.HeldPrevotes{Stage: 1, Value: seed.id[:], Authors: []byte{3}})))
+	sets := []*wire.AuthorSet{{Group: 2, Round: 1, Authors: []byte{6}}, {Group: 10, Authors: []byte{1}}}
+	fuzz.Add(wire.Marshal(&wire.CeremonyFrame{Payload: &wire.CeremonyFrame_FetchRequest{FetchRequest: &wire.FetchRequest{AuthorSets: sets}}}))
+	fuzz.Add(wire.Marshal(&wire.CeremonyFrame{Payload: &wire.CeremonyFrame_Inventory{Inventory: &wire.Inventory{Id: 1, IsSummary: true, AuthorSets: sets}}}))
 	fuzz.Fuzz(func(t *testing.T, data []byte) {
 		frame := &wire.CeremonyFrame{}
 		if proto.Unmarshal(data, frame) != nil {

@@ -268,10 +268,11 @@ func (c *Ceremony) computeWakeTime() timing.Deadline {
 	}
 	if c.isParticipant() {
 		c.sync.AddDeadlines(&wake)
+		c.relays.addDeadlines(&wake)
 		c.bodies.AddDeadlines(&wake)
 		c.dealings.addDeadlines(&wake)
 		c.reports.addDeadlines(&wake)
-		wake.ArmByNext(c.clock.Monotonic, c.guard.abortCheck.waitEnd, c.publisher.substitution.wakeAt, c.relays.update.GetTime(), c.computeProgressRecordTime())
+		wake.ArmByNext(c.clock.Monotonic, c.guard.abortCheck.waitEnd, c.publisher.substitution.wakeAt, c.computeProgressRecordTime())
 		if c.guard.isCatchingUp() {
 			wake.ArmByNext(c.clock.Monotonic, c.clock.getRedialEnd())
 		}
@@ -293,14 +294,12 @@ func (c *Ceremony) acceptMessage(message *Message) {
 	if message.Author == c.parameters.self {
 		c.guard.recordForeignSignature(message)
 	}
-	if c.admission.isRelayable(message) {
-		c.relays.queueMessage(message)
-	}
+	c.relays.queueMessages(c.admission.listRelayable(message))
 	switch message.Kind {
-	case KindDealing, KindProposal:
+	case KindProposal:
 		c.sync.ResetBackoff()
 		c.sync.ReportProgress()
-	case KindReport, KindPrevote, KindPrecommit, KindConfirmation:
+	case KindDealing, KindReport, KindPrevote, KindPrecommit, KindConfirmation:
 		c.sync.ReportProgress()
 	}
 }

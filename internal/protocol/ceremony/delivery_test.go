@@ -142,7 +142,7 @@ func TestLockedMemberSyncsWithProposerOfAnotherValue(t *testing.T) {
 	// Without periodic syncs, only the proposal causes a request.
 	f.sync = f.newSyncer()
 	f.sync.SetConnection(other.Author, true)
-	f.dealings.fetcher.sendRequests(f.dealings, f.sync)
+	f.dealings.fetcher.sendRequests(f.dealings, fetchChannels{f.sync, f.bodies})
 	f.sync.Advance(noSync)
 	if envelopes := f.takeOutput().Envelopes; len(envelopes) != 1 || envelopes[0].Frame.GetInventoryRequest() == nil {
 		t.Errorf("the member sent %v, expected an inventory request to proposer %d", envelopes, other.Author)

@@ -62,7 +62,7 @@ func (c *Ceremony) dispatchFrame(sender int, frame *wire.CeremonyFrame) (time.Du
 	switch payload := frame.GetPayload().(type) {
 	case *wire.CeremonyFrame_Batch:
 		cost, err := c.receiveBatch(sender, payload.Batch)
-		c.relays.forwardMessages(sender)
+		c.relays.assignMessages(sender)
 		if err == nil {
 			cost += time.Duration(c.sync.HandleBatch(sender, payload.Batch)) * hashCost
 		}
@@ -74,6 +74,8 @@ func (c *Ceremony) dispatchFrame(sender int, frame *wire.CeremonyFrame) (time.Du
 		return time.Duration(workCount) * hashCost, err
 	case *wire.CeremonyFrame_FetchRequest:
 		return c.answerFetch(sender, payload.FetchRequest)
+	case *wire.CeremonyFrame_HeldPrevotes:
+		return time.Duration(c.parameters.memberCount) * memberScanCost, c.handleHeldPrevotes(sender, payload.HeldPrevotes)
 	case *wire.CeremonyFrame_RelayRequest:
 		return 0, c.relays.handleRequest(sender, payload.RelayRequest)
 	case *wire.CeremonyFrame_DealingStatus:

@@ -43,6 +43,17 @@ func (o *outbox) sendMessages(recipients []int, messages []*Message) {
 	}
 }
 
+// forwardMessages sends other members' messages at once. Only those that self has signed wait for a commit.
+func (o *outbox) forwardMessages(recipients []int, self int, messages []*Message) {
+	isOwn := func(message *Message) bool { return message.Author == self }
+	firstIndex := len(o.output.Envelopes)
+	o.sendMessages(recipients, slices.DeleteFunc(slices.Clone(messages), isOwn))
+	for index := firstIndex; index < len(o.output.Envelopes); index++ {
+		o.output.Envelopes[index].IsImmediate = true
+	}
+	o.sendMessages(recipients, slices.DeleteFunc(slices.Clone(messages), func(message *Message) bool { return !isOwn(message) }))
+}
+
 // sendBatch returns the batch, to which the caller may add the fields of a reply.
 func (o *outbox) sendBatch(recipients []int, messages []*Message) *wire.MessageBatch {
 	batch := EncodeBatch(messages)

@@ -106,7 +106,7 @@ func (c *Ceremony) hasObservedEnd() bool {
 // hasFetchedTranscript reports whether f+1 of the members that answer are synced, and no sync with another is pending.
 func (c *Ceremony) hasFetchedTranscript() bool {
 	sources := c.parameters.committee.SelectMembers(func(member int) bool { return c.sync.IsSynced(member) && c.peers.isResponsive(member) })
-	return sources.ExceedsFaultLimit() && !c.sync.HasPendingPeer() && c.selectSyncRate() != noSync
+	return sources.ExceedsFaultLimit() && !c.sync.HasPendingPeer() && c.bodies.CountObtainable() == 0 && c.selectSyncRate() != noSync
 }
 
 // hasSyncedForAbort reports whether this data directory has signed an abort, which follows a sync after the deadline.

@@ -63,12 +63,14 @@ func (s *stageState) observeMessage(message *Message) {
 			statement.Rank = s.rankTicket(*ticket, message.Author)
 		}
 		s.values.addValue(message.Subject, body)
-		s.fetcher.addHolder(message, s.isLeaderless(message))
+		s.fetcher.addHolder(s, message)
+	case KindRoundChange:
+		s.forwarder.addLeaver(message.Author)
 	case KindPrevote:
 		if message.Author == s.self && s.isLeaderless(message) {
 			s.leaderlessValue = message.Subject
 		}
-		s.fetcher.addHolder(message, s.isLeaderless(message))
+		s.fetcher.addHolder(s, message)
 	}
 	s.agreement.Observe(statement)
 }

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/committee"
 )
 
@@ -29,8 +28,6 @@ type stageRules interface {
 	listEntries(items *itemCollector) []*Message
 	selectValue(entries []*Message, round uint32) []*Message
 	isValidEntry(entry *Message) bool
-	// listEntryProofs returns the keys of the messages that can be fetched to make an entry valid.
-	listEntryProofs(entry chain.Hash) []chain.Hash
 	// selectRequired returns those of this member's own entries that a value with the given entries needs.
 	selectRequired(own, entries []*Message) []*Message
 	// permitsOmission reports whether a value is acceptable although it lacks some entries of this member's own.
@@ -48,7 +45,6 @@ func (r dealingRules) isValidItem(dealing *Message) bool         { return r.avai
 func (dealingRules) getEntryKind() Kind                          { return KindDealing }
 func (dealingRules) listEntries(items *itemCollector) []*Message { return items.listItems() }
 func (r dealingRules) isValidEntry(dealing *Message) bool        { return r.isValidItem(dealing) }
-func (dealingRules) listEntryProofs(chain.Hash) []chain.Hash     { return nil }
 
 func (r dealingRules) getRequiredItemWeight() committee.Weight {
 	return r.transcript.dealers.getRequiredWeight()
@@ -173,17 +169,12 @@ func (r complaintRules) isValidEntry(dealing *Message) bool {
 	return r.dealings.isDecidedEntry(dealing) && r.transcript.proofs[dealing.Hash] != nil
 }
 
-func (complaintRules) listEntryProofs(dealing chain.Hash) []chain.Hash {
-	return []chain.Hash{computeProofKey(dealing)}
-}
-
 // reportRules describe the second stage of version 1. Its entries are reports, so only a reported complaint counts.
 type reportRules struct{ reportItems }
 
 func (reportRules) getEntryKind() Kind                          { return KindReport }
 func (reportRules) listEntries(items *itemCollector) []*Message { return items.listItems() }
 func (r reportRules) isValidEntry(report *Message) bool         { return r.isValidItem(report) }
-func (reportRules) listEntryProofs(chain.Hash) []chain.Hash     { return nil }
 
 func (r reportRules) computeWaitEnd(author int, failureAt, lateAt time.Duration) time.Duration {
 	if r.transcript.provers[author] {

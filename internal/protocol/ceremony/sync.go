@@ -80,7 +80,10 @@ func (c *Ceremony) selectNeed(group messageGroup) transcriptsync.Need {
 	case KindConfirmation:
 		// Beside an abort, a further confirmation can be evidence.
 		isUseless = c.outcome.success != nil && len(c.transcript.byGroup[messageGroup{kind: KindAbort}]) == 0
-	case KindDealing, KindComplaint, KindReveal:
+	case KindDealing:
+		// The exchange moves each dealer's first dealing. But it pauses a source that has failed, for longer than a round.
+		isUseless = c.dealings.isComplete() || !c.dealings.items.isReady || c.bodies.CountObtainable() > 0
+	case KindComplaint, KindReveal:
 		need = transcriptsync.NeedHashes
 	}
 	if isUseless {
@@ -90,10 +93,9 @@ func (c *Ceremony) selectNeed(group messageGroup) transcriptsync.Need {
 }
 
 // needsAllPeers holds while a rule counts the synced members beyond f+1: for an abort, for a first directory's vote, and
-// for the record of the progress at the end. Before the start, a pass also shows each peer that this member has the announcement.
+// for the record of the progress at the end.
 func (c *Ceremony) needsAllPeers() bool {
-	return c.guard.abortCheck.step != abortNotDue || c.guard.getRole() == roleUndecided ||
-		(c.hasEndedWithoutKey() && !c.HasProgressAtEnd()) || !c.guard.isStarted()
+	return c.guard.abortCheck.step != abortNotDue || c.guard.getRole() == roleUndecided || (c.hasEndedWithoutKey() && !c.HasProgressAtEnd())
 }
 
 // invalidateSyncGroups takes a message that has entered the transcript.
@@ -163,10 +165,11 @@ func (c *Ceremony) advanceSync() {
 	rate := c.selectSyncRate()
 	c.sync.Advance(rate)
 	if rate != noSync && !c.guard.isCatchingUp() {
-		c.dealings.fetcher.sendRequests(c.dealings, c.sync)
-		c.reports.fetcher.sendRequests(c.reports, c.sync)
+		c.dealings.fetcher.sendRequests(c.dealings, fetchChannels{c.sync, c.bodies})
+		c.reports.fetcher.sendRequests(c.reports, fetchChannels{c.sync, c.bodies})
 	}
 	if c.Certificate() == nil {
 		c.relays.sendRequests()
 	}
+	c.relays.forwardMessages()
 }

@@ -108,16 +108,3 @@ func (t *valueTable) containsEntry(hash, entry chain.Hash) bool {
 	_, isFound := slices.BinarySearchFunc(v.sortedHashes, entry, transcriptsync.CompareHashes)
 	return isFound
 }
-
-// listMissingKeys returns what to fetch for a value: the value itself, or else its missing entries and their proofs.
-func (t *valueTable) listMissingKeys(hash chain.Hash) []chain.Hash {
-	v := t.byHash[hash]
-	if v == nil {
-		return []chain.Hash{computeValueKey(t.stage, hash)}
-	}
-	keys := transcriptsync.SplitHashes(v.body[v.validCount*hashSize:])
-	for _, entry := range keys {
-		keys = append(keys, t.rules.listEntryProofs(entry)...)
-	}
-	return slices.DeleteFunc(keys, func(key chain.Hash) bool { return !t.transcript.lacksKey(key) })
-}

@@ -27,11 +27,23 @@ func ComputePageLength(memberCount int) int {
 
 // Entry is a message that this member advertises.
 type Entry struct {
-	Hash  chain.Hash
-	Round uint32
-	// Author is 0 if different members may have signed the copies of this message.
-	Author int
+	Hash    chain.Hash
+	Round   uint32
+	Author  int
+	Listing Listing
 }
+
+// Listing is how a summary shows an entry. A page shows all entries.
+type Listing uint8
+
+const (
+	// ListedByAuthor sets the author's bit.
+	ListedByAuthor Listing = iota
+	// ListedByHash suits a message whose copies may have different authors.
+	ListedByHash
+	// ListedForAuthor shows the hash only to the message's author.
+	ListedForAuthor
+)
 
 // groupMask has bit i set for group i.
 type groupMask uint32

@@ -77,14 +77,18 @@ func TestPageOfReleaseOmitsEqualGroups(t *testing.T) {
 
 func TestOwnMessagesAndStoredValuesAreFetchedFromUnneededGroup(t *testing.T) {
 	messages := buildMessages(7, 18)
-	own, stored := buildConflict(messages[0]), buildConflict(messages[1])
+	own, stored, ownStored, unlisted := buildConflict(messages[0]), buildConflict(messages[1]), buildConflict(messages[2]), buildConflict(messages[3])
 	own.Author = 1
-	stored.Author = 0
+	stored.Listing = ListedByHash
+	ownStored.Author = 1
+	ownStored.Listing = ListedForAuthor
+	unlisted.Listing = ListedForAuthor
 	// This member holds another own message in the same subgroup, and lacks other authors there.
 	m := newTestMember(t, 7, []testMessage{buildConflict(own)})
 	m.need = NeedConflicts
-	if received := m.syncWith(newTestMember(t, 7, append(messages, own, stored))); received.fetchedCount != 2 || !m.holds(own.Hash) || !m.holds(stored.Hash) {
-		t.Errorf("received %+v, expected only the own message and the stored value", received)
+	received := m.syncWith(newTestMember(t, 7, append(messages, own, stored, ownStored, unlisted)))
+	if received.fetchedCount != 3 || !m.holds(own.Hash) || !m.holds(stored.Hash) || !m.holds(ownStored.Hash) {
+		t.Errorf("received %+v, expected only the two own messages and the value that is listed by hash", received)
 	}
 }
 

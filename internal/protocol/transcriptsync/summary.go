@@ -28,8 +28,8 @@ type Subgroup struct {
 type groupSummary struct {
 	// subgroups ascend by round.
 	subgroups []subgroupSummary
-	// anonymous holds the entries without an author.
-	anonymous []chain.Hash
+	// named holds the entries that are not ListedByAuthor.
+	named []Entry
 }
 
 type subgroupSummary struct {
@@ -46,10 +46,10 @@ func (v *inventory) getSummary(index int) *groupSummary {
 	summary, entries := &groupSummary{}, v.listEntries(index)
 	v.workCount += len(entries)
 	entries = slices.DeleteFunc(entries, func(entry Entry) bool {
-		if entry.Author == 0 {
-			summary.anonymous = append(summary.anonymous, entry.Hash)
+		if entry.Listing != ListedByAuthor {
+			summary.named = append(summary.named, entry)
 		}
-		return entry.Author == 0
+		return entry.Listing != ListedByAuthor
 	})
 	for len(entries) > 0 {
 		authors, count := v.committee.NewSet(), 0
@@ -109,7 +109,11 @@ func (v *inventory) buildSummary(requester int) *wire.Inventory {
 	var hashes []chain.Hash
 	for index := range v.groups {
 		summary := v.getSummary(index)
-		hashes = append(hashes, summary.anonymous...)
+		for _, entry := range summary.named {
+			if entry.Listing == ListedByHash || entry.Author == requester {
+				hashes = append(hashes, entry.Hash)
+			}
+		}
 		for _, subgroup := range summary.subgroups {
 			reply.AuthorSets = append(reply.AuthorSets, subgroup.encoded)
 			hashes = subgroup.appendHashes(hashes, requester)

@@ -24,7 +24,7 @@ var strategyGroups = [][]strategy{
 	{doubleVotes}, {eagerVotes},
 	{confirmationAndAbort, abortAfterConfirmation, withheldOutcome},
 	{withheldVotes, selectiveDelivery, silence}, {invalidReveals, roundInflation}, {flood, paddedProposal}, {blockedAuthor, distinctViolations},
-	{withheldFetchReplies, falseInventories, falseSummaries}, {withheldProposalItems}, {dependentMessages}, lastingFloods, {lyingClock}, falseSources,
+	{withheldFetchReplies, falseInventories, falseSummaries, falseHeldPrevotes}, {withheldProposalItems}, {dependentMessages}, lastingFloods, {lyingClock}, falseSources,
 }
 
 // version3Groups need weights or threshold dealers to differ from the others.

@@ -112,6 +112,7 @@ func (p *process) sendPacket(recipient int, outgoing packet) {
 	p.sentByteCount += size
 	p.budgets.Charge(p.getMemberID(recipient), budget.EstimateFrameCost(size))
 	if p.hardware != nil {
+		p.countTraffic(outgoing, size)
 		p.writeToStream(recipient, unreadPacket{packet: outgoing, sender: p, size: size})
 		return
 	}

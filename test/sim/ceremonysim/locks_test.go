@@ -72,7 +72,9 @@ func TestNextProposerLearnsLockWithoutSync(t *testing.T) {
 			}
 		})
 		s.dropRules = append(s.dropRules, func(recipient int, message *ceremony.Message) bool {
-			return message.Kind == ceremony.KindPrevote && message.Stage == stage && !hasRoundEnded && recipient != proposers[2]
+			// With the precommits, the forwarded quorum could decide round 0.
+			isPrecommit := message.Kind == ceremony.KindPrecommit && message.Author != proposers[2]
+			return message.Stage == stage && (isPrecommit || (message.Kind == ceremony.KindPrevote && !hasRoundEnded && recipient != proposers[2]))
 		})
 		if !s.runUntil(ceremonyStart.Add(time.Minute), func() bool { return len(values) == 2 }) || values[0] != values[1] {
 			return fmt.Errorf("the first proposals of stage %d are %v, expected the locked value twice", stage, values)

@@ -42,6 +42,7 @@ var loadScenarios = map[string]loadScenario{
 	"packet_loss":          combineScenarios(useSeparateMachines, func(s *simulation) { s.network.Conditions.LossRate = 0.01 }),
 	"regions":              useSeparateMachines,
 	"power_loss":           combineScenarios(useSeparateMachines, cutPower),
+	"closed_ports":         closePorts,
 }
 
 func combineScenarios(scenarios ...loadScenario) loadScenario {
@@ -89,6 +90,18 @@ func shareThinLinks(s *simulation) {
 		for _, member := range machine {
 			hardware := s.getNode(member).hardware
 			hardware.Uplink, hardware.Downlink = uplink, downlink
+		}
+	}
+}
+
+// closePorts leaves a tenth of the members an inbound port, so the others have no links to each other.
+func closePorts(s *simulation) {
+	closed := s.drawMembers(s.memberCount * 9 / 10)
+	for _, from := range closed {
+		for _, to := range closed {
+			if from != to {
+				s.network.BlockLink(s.getNode(from).address, s.getNode(to).address)
+			}
 		}
 	}
 }
@@ -207,6 +220,15 @@ func (s *simulation) describeProgress() string {
 		s.longestHonestWait.Round(time.Millisecond))
 }
 
+func (s *simulation) describeTraffic() string {
+	text := "frames and kB that the mean member sent:"
+	for _, kind := range slices.Sorted(maps.Keys(s.trafficByKind)) {
+		traffic := s.trafficByKind[kind]
+		text += fmt.Sprintf(" %s %d, %d;", kind, traffic.frameCount/s.memberCount, traffic.byteCount/s.memberCount/1000)
+	}
+	return text
+}
+
 func TestMeasureLoad(t *testing.T) {
 	if *loadSizeFlag == 0 {
 		t.Skip("needs -sim.load-size")
@@ -218,6 +240,7 @@ func TestMeasureLoad(t *testing.T) {
 				steps := recordTimeline(s)
 				result := s.measureLoad(*loadLimitFlag, func() { t.Log(s.describeProgress()) })
 				t.Log(steps)
+				t.Log(s.describeTraffic())
 				t.Logf("seed %d, highest round %d, %s", seed, s.ledger.highestRound, result)
 				return s.violation
 			})

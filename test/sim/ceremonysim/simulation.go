@@ -52,6 +52,7 @@ type simulation struct {
 	// longestHonestWait is the longest time for which a frame of an honest member waited for that member's budget.
 	longestHonestWait time.Duration
 	sharedDealing     *sharedDealing
+	trafficByKind     map[string]traffic
 	signatureResults  map[string]bool
 	lastPayload       []byte
 	lastPacket        packet

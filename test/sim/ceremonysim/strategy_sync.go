@@ -47,6 +47,15 @@ var falseSummaries = strategy{"false_summaries", func(a attack) {
 	})
 }}
 
+// falseHeldPrevotes claims to hold no prevote, so that every locked member sends a whole quorum.
+var falseHeldPrevotes = strategy{"false_held_prevotes", func(a attack) {
+	a.observeKind(ceremony.KindPrecommit, func(precommit *ceremony.Message) {
+		a.markReached(a.path)
+		held := &wire.HeldPrevotes{Stage: uint32(precommit.Stage), Round: precommit.Round, Value: precommit.Subject[:]}
+		a.process.sendPacket(precommit.Author, a.buildFrame(&wire.CeremonyFrame{Payload: &wire.CeremonyFrame_HeldPrevotes{HeldPrevotes: held}}))
+	})
+}}
+
 func (a attack) rewriteInventories(rewrite func(*wire.Inventory)) {
 	a.frameRewriters = append(a.frameRewriters, func(frame *wire.CeremonyFrame) *wire.CeremonyFrame {
 		if frame.GetInventory() == nil {
