@@ -79,6 +79,7 @@ func (a *admission) receiveBatch(sender int, batch *wire.MessageBatch) (time.Dur
 	if err != nil {
 		return 0, err
 	}
+	defer a.transcript.detachBodies(messages, len(batch.GetMessages()))
 	totalCost := time.Duration(len(messages)) * decodingCost
 	received := make([]receivedMessage, len(messages))
 	for index, message := range messages {

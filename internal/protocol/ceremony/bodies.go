@@ -50,14 +50,13 @@ func (c *Ceremony) advanceBodies() {
 		c.outbox.send(Envelope{Recipients: []int{frame.Recipient}, Frame: frame.Frame, IsImmediate: true})
 	}
 	for _, transfer := range c.takeReadyTransfers(output.Transfers) {
-		dealings := make([]*Message, len(transfer.Dealers))
+		dealings := make([]*wire.SignedMessage, len(transfer.Dealers))
 		for index, dealer := range transfer.Dealers {
-			dealings[index] = c.parameters.cutDealing(c.transcript.listByAuthor(KindDealing, dealer)[0], transfer.Recipients[0], transfer.Form)
+			dealings[index] = c.parameters.cutDealing(c.transcript.listByAuthor(KindDealing, dealer)[0], transfer.Recipients[0], transfer.Form).toWire()
 		}
-		batch := EncodeBatch(dealings)
-		batch.FetchId = transfer.FetchID
+		payload, frame := wire.EncodeBatchFrame(c.parameters.id[:], transfer.FetchID, dealings)
 		c.outbox.send(Envelope{
-			Recipients: transfer.Recipients, Frame: &wire.CeremonyFrame{Payload: &wire.CeremonyFrame_Batch{Batch: batch}},
+			Recipients: transfer.Recipients, Frame: frame, payload: payload,
 			// Only this member's own signature must be on its disk first.
 			IsBulk: len(dealings) > 0, IsImmediate: !slices.Contains(transfer.Dealers, c.parameters.self),
 		})

@@ -101,6 +101,17 @@ type Envelope struct {
 	IsBulk bool
 	// IsImmediate marks a frame without a signature of this member, which need not wait for a sync.
 	IsImmediate bool
+
+	// payload is the result of Encode, if that is known.
+	payload []byte
+}
+
+// Encode returns the bytes of the MeshFrame.
+func (e Envelope) Encode() []byte {
+	if e.payload != nil {
+		return e.payload
+	}
+	return wire.Marshal(&wire.MeshFrame{Payload: &wire.MeshFrame_Ceremony{Ceremony: e.Frame}})
 }
 
 // Ceremony is not safe for concurrent use. Members are identified by their positions in the announcement, from 1.

@@ -151,7 +151,8 @@ func EncodeBatch(messages []*Message) *wire.MessageBatch {
 	return batch
 }
 
-// DecodeBatch returns the messages of a batch. It checks neither their content nor their signatures.
+// DecodeBatch returns the messages of a batch. It checks neither their content nor their signatures. A dealing's body shares the
+// batch's memory.
 func DecodeBatch(batch *wire.MessageBatch) ([]*Message, error) {
 	var messages []*Message
 	for remaining := batch.GetMessages(); len(remaining) > 0; {
@@ -170,7 +171,7 @@ func DecodeBatch(batch *wire.MessageBatch) ([]*Message, error) {
 		if err != nil {
 			return nil, err
 		}
-		if size < len(batch.GetMessages()) {
+		if message.Kind != KindDealing && size < len(batch.GetMessages()) {
 			// A body that shared the frame's memory would keep the other messages from being collected.
 			message.Body = bytes.Clone(message.Body)
 		}

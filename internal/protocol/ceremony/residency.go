@@ -1,6 +1,7 @@
 package ceremony
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"strings"
@@ -111,4 +112,25 @@ func (c *Ceremony) takeReadyTransfers(due []dissemination.Transfer) []disseminat
 	}
 	c.residency.transfers = nil
 	return waiting
+}
+
+// detachBodies copies the bodies that the transcript has kept of a batch of batchSize bytes, unless they are most of it. They
+// share its memory, so a sender could otherwise make each of them hold a frame of the largest size.
+func (t *transcript) detachBodies(received []*Message, batchSize int) {
+	var kept []*Message
+	keptSize := 0
+	for _, message := range received {
+		if len(message.Body) == 0 {
+			continue
+		}
+		if held := t.byKey[t.getKey(message)]; held != nil && len(held.Body) > 0 && &held.Body[0] == &message.Body[0] {
+			kept = append(kept, held)
+			keptSize += len(held.Body)
+		}
+	}
+	if keptSize < batchSize*7/8 {
+		for _, held := range kept {
+			held.Body = bytes.Clone(held.Body)
+		}
+	}
 }

@@ -6,7 +6,6 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
 	"github.com/tuvara-chain/tuvara/internal/system/store"
 	"github.com/tuvara-chain/tuvara/internal/system/transport"
-	"github.com/tuvara-chain/tuvara/internal/wire"
 )
 
 const (
@@ -51,7 +50,7 @@ func (r *Runner) storeRecords(records []ceremony.Record, mustSync bool) {
 
 func (r *Runner) sendEnvelope(envelope ceremony.Envelope) {
 	config := &r.runtime.config
-	payload := wire.Marshal(&wire.MeshFrame{Payload: &wire.MeshFrame_Ceremony{Ceremony: envelope.Frame}})
+	payload := envelope.Encode()
 	priority, recipients := transport.PriorityControl, envelope.Recipients
 	if envelope.IsBulk {
 		priority = transport.PriorityBulk
