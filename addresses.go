@@ -23,6 +23,10 @@ const autoAddress = "auto"
 // selectAdvertiseAddresses rejects invalid addresses before the data directory is opened.
 func (n *Node) selectAdvertiseAddresses() (err error) {
 	n.advertisement, err = parseAdvertisement(n.config.AdvertiseAddresses, netip.MustParseAddrPort(n.ListenAddress()), n.config.Network.AllowPrivateAddresses)
+	if n.config.Proxy != "" && (len(n.config.AdvertiseAddresses) == 0 || n.advertisement.AutoPort != 0) {
+		err = errors.New("must be a HOST:PORT with Config.Proxy (--proxy, or ALL_PROXY), because the default and auto would publish the node's own IP: " +
+			"pass the sentry's address, or --proxy none")
+	}
 	if err != nil {
 		return fmt.Errorf("Config.AdvertiseAddresses (--advertise) %w", err)
 	}

@@ -28,6 +28,12 @@ type Config struct {
 	// AdvertiseAddresses are published to the other validators. The default is ListenAddress, if it names one IP.
 	// "auto" or "auto:PORT" publishes the public IPs at which peers reach the node, and follows their changes.
 	AdvertiseAddresses []string
+	// Proxy, if not empty, is socks5://[USER:PASSWORD@]HOST[:PORT]. It carries all dials, and resolves the peers' names.
+	// AdvertiseAddresses must then name addresses, so that the node never publishes its own IP by default.
+	Proxy string
+	// NoInbound declares that peers cannot reach the advertised addresses on purpose, so that is no health condition.
+	// The node then connects only to the members that accept connections.
+	NoInbound bool
 	// Seeds are added to those of Network.
 	Seeds []chain.Seed
 

@@ -64,7 +64,7 @@ const checksProbeTimeout = 25 * time.Second
 func (n *Node) RunChecks(ctx context.Context) ([]api.Check, error) {
 	return callService(ctx, n, func(ctx context.Context) ([]api.Check, error) {
 		current := n.evaluateHealth()
-		if !current.facts.IsStandby {
+		if !current.facts.IsStandby && !n.config.NoInbound {
 			probeContext, cancel := clock.WithTimeout(ctx, n.clock, checksProbeTimeout)
 			defer cancel()
 			err := n.health.prober.ProbeAddresses(probeContext)
@@ -119,7 +119,7 @@ func (n *Node) monitorHealth(ctx context.Context) error {
 			n.health.members.HandleTick(facts.NeedsMemberChecks(), facts.FindCeremonyWait())
 		}
 		// A new directory stays undecided while no peer answers, so it must report links that carry no answer.
-		if (!facts.IsStandby || facts.IsUndecided) && facts.GossipPeerCount > 0 && n.health.prober.IsProbeDue() {
+		if (!facts.IsStandby || facts.IsUndecided) && facts.GossipPeerCount > 0 && !n.config.NoInbound && n.health.prober.IsProbeDue() {
 			probes.Go(func() { _ = n.health.prober.RunDueProbe(ctx) }) // Fails only when the node stops.
 		}
 		select {
@@ -184,7 +184,7 @@ func (n *Node) projectLoad(view *api.Epoch) health.Load {
 func (n *Node) evaluateHealth() evaluation {
 	n.health.mutex.Lock()
 	defer n.health.mutex.Unlock()
-	facts := &health.Facts{ReadinessFacts: collectReadinessFacts(n), Now: n.clock.Now(), Network: n.config.Network}
+	facts := &health.Facts{ReadinessFacts: collectReadinessFacts(n), Now: n.clock.Now(), Network: n.config.Network, NoInbound: n.config.NoInbound}
 	collector := factCollector{node: n, facts: facts}
 	collector.addEpochs()
 	collector.addRegistration()

@@ -13,11 +13,19 @@ import (
 )
 
 func (n *Node) openTransport() (err error) {
+	var proxy *transport.Proxy
+	if n.config.Proxy != "" {
+		if proxy, err = transport.ParseProxy(n.config.Proxy); err != nil {
+			return fmt.Errorf("Config.Proxy (--proxy, or ALL_PROXY) %w; --proxy none dials directly", err)
+		}
+		n.config.Logger.Info("dialing peers through a proxy", "proxy", proxy.String())
+	}
 	n.transport, err = transport.Listen(transport.Config{
 		Key:                   n.key.Identity(),
 		ChainID:               n.config.Network.ChainID,
 		ListenAddress:         n.config.ListenAddress,
 		AllowPrivateAddresses: n.config.Network.AllowPrivateAddresses,
+		Proxy:                 proxy,
 		Admit:                 func(id chain.ValidatorID) bool { return n.registry.MayConnect(id) },
 		IsBusy:                func() bool { return n.pacer.Stats().RunningCount > 0 },
 		OnOwnProbe:            n.recordSecondProcess,

@@ -31,3 +31,16 @@ func TestEnvironmentAsPeopleWriteIt(t *testing.T) {
 	t.Setenv("TUVARA_KEY", "")
 	expectCommand(t, 1, "missing flags: --key", "keygen")
 }
+
+func TestProxyDefaultsToTheStandardVariable(t *testing.T) {
+	t.Setenv("ALL_PROXY", "socks5://standard")
+	for own, expected := range map[string]string{"": "socks5://standard", "socks5://own": "socks5://own", "none": ""} {
+		t.Setenv("TUVARA_PROXY", own)
+		var commands commandLine
+		_, err := newParser(t.Context(), &commands, io.Discard, io.Discard).Parse([]string{"run", "--key=key", "--network=network", "--data=data", "--listen=:1"})
+		require.NoError(t, err)
+		if config, err := commands.Run.buildConfig(nil); err != nil || config.Proxy != expected {
+			t.Errorf("with TUVARA_PROXY=%q the proxy is %q and the error %v, expected %q", own, config.Proxy, err, expected)
+		}
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"os/signal"
+	"strings"
 	"syscall"
 	"time"
 
@@ -24,6 +25,8 @@ type runCommand struct {
 	Listen    string   `required:"" env:"TUVARA_LISTEN" placeholder:"HOST:PORT" help:"Address for peer connections. If it names one IP, dials to addresses of the same scope use that IP as their source."`
 	Advertise []string `env:"TUVARA_ADVERTISE" placeholder:"HOST:PORT" help:"Address to publish; repeatable. auto[:PORT] publishes the IPs at which peers reach the node and follows their changes. Default: the listen address, if it names one IP."`
 	Seed      []string `env:"TUVARA_SEED" placeholder:"ID@HOST:PORT" help:"Seed in addition to those of the network file; repeatable."`
+	Proxy     string   `env:"TUVARA_PROXY,ALL_PROXY,all_proxy" placeholder:"URL" help:"Make all dials and lookups of peers through socks5://[USER:PASSWORD@]HOST[:PORT]; none dials directly."`
+	NoInbound bool     `env:"TUVARA_NO_INBOUND" help:"Peers cannot reach this node on purpose, so that is no health condition."`
 
 	API            string   `group:"HTTP" env:"TUVARA_API" default:"${default_api}" placeholder:"HOST:PORT" help:"Address of the HTTP API. Default: ${default}."`
 	APITokenFile   string   `group:"HTTP" env:"TUVARA_API_TOKEN_FILE" placeholder:"FILE" help:"File with the API's bearer token. Default: generated as api-token in the data directory."`
@@ -81,6 +84,10 @@ func (c *runCommand) buildConfig(logger *slog.Logger) (tuvara.Config, error) {
 	config.DataDirectory = c.Data
 	config.ListenAddress = c.Listen
 	config.AdvertiseAddresses = trimValues(c.Advertise)
+	if !strings.EqualFold(c.Proxy, "none") {
+		config.Proxy = c.Proxy
+	}
+	config.NoInbound = c.NoInbound
 	config.APIAddress = c.API
 	config.APITokenFile = c.APITokenFile
 	config.APIAllowedHosts = trimValues(c.APIAllowedHost)

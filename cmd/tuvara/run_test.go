@@ -76,6 +76,8 @@ func TestRunRejectsBadInputBeforeItCreatesTheDataDirectory(t *testing.T) {
 		{"--data", "", "--data"},
 		{"--listen", "7400", `--listen) "7400"`},
 		{"--listen", ":0", "--advertise"},
+		{"--proxy", "http://127.0.0.1:1", `--proxy, or ALL_PROXY) has scheme "http"`},
+		{"--proxy", "socks5://127.0.0.1:1", "would publish the node's own IP"},
 		{"--listen", other.ListenAddress(), "address already in use"},
 		{"--advertise", "host:99999", `--advertise) is invalid`},
 		{"--seed", "127.0.0.1:1", `--seed: seed "127.0.0.1:1"`},

@@ -90,6 +90,9 @@ func detectWrongEncryptionKey(f *Facts) finding {
 
 func detectUnreachableAddress(f *Facts) finding {
 	const prefix = "peers cannot connect to, or exchange full-size frames with, "
+	if f.NoInbound {
+		return finding{}
+	}
 	published := f.Reachability.Addresses
 	if len(published) > 0 && f.Reachability.FailureCount >= minProbeFailures {
 		return finding{isCertain: true, message: prefix + strings.Join(published, ", ")}

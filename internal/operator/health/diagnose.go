@@ -87,6 +87,8 @@ func gradeLastProbe(facts *Facts) api.Check {
 		Detail: fmt.Sprintf("%d of %d peers reached this node at %s", probe.ReachedCount, probe.AskedCount, strings.Join(probe.Addresses, ", ")),
 	}
 	switch {
+	case facts.NoInbound:
+		check.Detail = "not probed, because of --no-inbound"
 	case facts.IsStandby:
 		check.Detail = "not probed in standby, because the published address is the other process's"
 	case probe.ReachedCount == 0:

@@ -43,6 +43,8 @@ type Facts struct {
 	ReadinessFacts
 	Now     timing.Instant
 	Network *chain.Network
+	// NoInbound means that the node accepts no connections on purpose.
+	NoInbound bool
 	// IsDiagnosis means that an operator asked for the doctor's checks. They also grade the clock against a single peer,
 	// and the CPU of a node that is in no committee.
 	IsDiagnosis bool

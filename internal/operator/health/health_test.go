@@ -137,6 +137,14 @@ func TestConditionIsPendingDuringItsDelayWithoutItsSymptoms(t *testing.T) {
 	expectCodesAfter(t, tracker, facts, time.Minute, api.ConditionQuorumUnreachable)
 }
 
+func TestPortThatIsClosedOnPurposeIsNoCondition(t *testing.T) {
+	tracker, facts := NewTracker(slog.New(slog.DiscardHandler)), newHealthyFacts()
+	facts.Reachability = Reachability{Addresses: []string{"sentry.test:7400"}, FailureCount: minProbeFailures}
+	expectCodesAfter(t, tracker, facts, time.Minute, api.ConditionAddressUnreachable)
+	facts.NoInbound = true
+	expectCodesAfter(t, tracker, facts, time.Minute)
+}
+
 func TestShareOfAComingEpochIsMissingUnlessItIsBeingVerified(t *testing.T) {
 	tracker, facts := NewTracker(slog.New(slog.DiscardHandler)), newHealthyFacts()
 	facts.Announced = []api.Epoch{{State: api.StateCertified}, {State: api.StateCertified, ShareIndex: 1, Phase: api.PhaseVerifying}}

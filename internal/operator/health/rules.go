@@ -35,7 +35,7 @@ type finding struct {
 	isPending bool
 }
 
-const unreachableAction = "Open the TCP port in the firewall, forward it through any NAT, or pass the right --advertise HOST:PORT. " +
+const unreachableAction = "Open the TCP port in the firewall, forward it through any NAT, or pass the right --advertise HOST:PORT. If it is closed on purpose, pass --no-inbound. " +
 	"If connections open and then time out, lower the interface's MTU."
 
 var rules = []rule{

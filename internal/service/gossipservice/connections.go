@@ -2,6 +2,7 @@ package gossipservice
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/netip"
 	"slices"
@@ -52,7 +53,11 @@ func (c connection) receiveMessage() (*gossip.Message, error) {
 
 func (c connection) describeLink() gossip.LinkInfo {
 	info := c.Info()
-	remote, _ := netip.ParseAddrPort(info.Address) // a socket's address always parses
+	// The peer is told this IP, so a hidden node must not have one.
+	var remote netip.AddrPort
+	if !info.HasProxy {
+		remote, _ = netip.ParseAddrPort(info.Address) // a socket's address always parses
+	}
 	return gossip.LinkInfo{
 		Peer: info.Peer, Nonce: standby.Nonce(info.Nonce), RemoteIP: remote.Addr().Unmap(), IsOutbound: info.Outbound,
 	}
@@ -281,12 +286,14 @@ func (m *connectionManager) StartSelfProbe(probe gossip.SelfProbe) {
 
 func (m *connectionManager) probeAddress(peer chain.ValidatorID, address string) (transport.ProcessNonce, error) {
 	targets, err := m.ResolveAddress(m.ctx, address)
-	if err != nil {
+	var resolved []string
+	if errors.Is(err, transport.ErrResolvedByProxy) {
+		resolved = []string{address}
+	} else if err != nil {
 		return transport.ProcessNonce{}, err
 	}
-	resolved := make([]string, len(targets))
-	for index, target := range targets {
-		resolved[index] = target.String()
+	for _, target := range targets {
+		resolved = append(resolved, target.String())
 	}
 	ctx, cancel := clock.WithTimeout(m.ctx, m.service.clock, m.extendTimeout(ProbeTimeout))
 	defer cancel()

@@ -18,8 +18,11 @@ type ConnInfo struct {
 	Nonce    ProcessNonce
 	Kind     Kind
 	Outbound bool
-	// Address is the remote IP and port of the socket.
-	Address     string
+	// Address is the remote IP and port of the socket. Through a Proxy it is the dialed address, which may have a name.
+	Address string
+	// HasProxy is true for all connections of a Transport with a Proxy. The Address of an inbound one is then that of a
+	// forwarder, which may run on this host.
+	HasProxy    bool
 	ConnectedAt time.Time
 	// RTT is the kernel's recent round-trip estimate, or 0 if it has none.
 	RTT time.Duration
@@ -64,6 +67,7 @@ type Conn struct {
 
 func (t *Transport) newConn(socket *socket, stream *tls.Conn, info ConnInfo) (*Conn, error) {
 	info.ConnectedAt = t.config.Clock.Now().Wall
+	info.HasProxy = t.config.Proxy != nil
 	c := &Conn{
 		transport:     t,
 		socket:        socket,

@@ -47,7 +47,11 @@ func (t *Transport) dialPeer(ctx context.Context, kind Kind, peer chain.Validato
 	defer cancel()
 	defer context.AfterFunc(t.ctx, cancel)()
 	dial := &peerDial{transport: t, kind: kind, peer: peer}
-	conn, err := raceAttempts(ctx, addresses, dial.dialAddress)
+	dialAddress := dial.dialAddress
+	if t.config.Proxy != nil {
+		dialAddress = dial.dialThroughProxy
+	}
+	conn, err := raceAttempts(ctx, addresses, dialAddress)
 	t.foreignChains.recordDial(t.config.Clock.Now().Monotonic, peer, err)
 	if err != nil {
 		return nil, fmt.Errorf("dial %s: %w", peer.Short(), err)
@@ -100,17 +104,22 @@ func (t *Transport) connectTarget(ctx context.Context, target netip.AddrPort) (n
 }
 
 func (d *peerDial) dialTarget(ctx context.Context, target netip.AddrPort) (*Conn, error) {
-	t := d.transport
-	raw, target, err := t.connectTarget(ctx, target)
+	raw, target, err := d.transport.connectTarget(ctx, target)
 	if err != nil {
 		return nil, err
 	}
+	return d.runHandshake(ctx, raw, target.String())
+}
+
+// runHandshake owns raw, which leads to address.
+func (d *peerDial) runHandshake(ctx context.Context, raw net.Conn, address string) (*Conn, error) {
+	t := d.transport
 	ctx, cancel := t.startTimeout(ctx, HandshakeTimeout)
 	defer cancel()
 	stopCancellation := context.AfterFunc(ctx, func() { raw.Close() })
 	defer stopCancellation()
 
-	info := ConnInfo{Peer: d.peer, Outbound: true, Address: target.String()}
+	info := ConnInfo{Peer: d.peer, Outbound: true, Address: address}
 	config := t.identity.newTLSConfig(&info)
 	config.ServerName = t.identity.id.String()
 	config.NextProtos = []string{t.identity.protocolNames[d.kind]}

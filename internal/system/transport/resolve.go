@@ -130,7 +130,11 @@ func (t *Transport) selectPublicIPs(ctx context.Context, host string, ips []neti
 	return public, nil
 }
 
+// lookUpName makes every lookup that a peer can cause.
 func (t *Transport) lookUpName(ctx context.Context, family, name string) ([]netip.Addr, error) {
+	if t.config.Proxy != nil {
+		return nil, ErrResolvedByProxy
+	}
 	ctx, cancel := t.startTimeout(ctx, LookupTimeout)
 	defer cancel()
 	ips, err := t.config.Network.LookupIP(ctx, family, name)

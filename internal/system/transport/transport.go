@@ -5,7 +5,8 @@
 //   - An open connection loses no frame, and keeps the order within a priority. Any failure closes it.
 //   - Frames, send queues and inbound handshakes are bounded, per connection and in total.
 //   - Every connection, and every frame in either direction, is charged to the validator's one budget.
-//   - Unless the configuration allows it, no private IP is dialed, whether given directly or resolved from a name.
+//   - Unless the configuration allows it, no private IP is dialed, whether given directly or resolved from a name here.
+//   - With a Proxy, no packet goes to a peer or its name server, except in reply to an inbound connection.
 //   - An idle connection has no goroutine and no timer of its own.
 package transport
 
@@ -50,6 +51,8 @@ type Config struct {
 	// ListenAddress is HOST:PORT. If it names one IP, dials in that address family use it as their source address.
 	ListenAddress         string
 	AllowPrivateAddresses bool
+	// Proxy, if not nil, carries all dials.
+	Proxy *Proxy
 	// Admit reports whether a validator may connect to this node. It is called concurrently and must not block.
 	Admit func(chain.ValidatorID) bool
 	// IsBusy, if not nil, reports whether the node needs all its CPU time, and should suspend its heartbeats.

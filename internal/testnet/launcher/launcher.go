@@ -235,8 +235,10 @@ func (l *Launcher) buildCommand(instance Instance) *exec.Cmd {
 	program := []string{cmp.Or(overrides.Binary, l.config.Binary), "run"}
 	arguments := slices.Concat(overrides.CommandPrefix, program, replaceFlags(defaults, slices.Concat(l.config.ExtraArguments, overrides.Arguments)))
 	command := exec.Command(arguments[0], arguments[1:]...)
-	// TUVARA_ variables configure the operator's real node, such as its seeds, and must not reach a test node.
-	command.Env = slices.DeleteFunc(os.Environ(), func(entry string) bool { return strings.HasPrefix(entry, "TUVARA_") })
+	// TUVARA_ variables and ALL_PROXY configure the operator's real node, such as its seeds, and must not reach a test node.
+	command.Env = slices.DeleteFunc(os.Environ(), func(entry string) bool {
+		return strings.HasPrefix(entry, "TUVARA_") || strings.HasPrefix(strings.ToUpper(entry), "ALL_PROXY=")
+	})
 	if l.config.NodeCount > 1 {
 		command.Env = append(command.Env, "GOMAXPROCS="+strconv.Itoa(divideCores(l.config.NodeCount)))
 	}
