@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"errors"
 	"io"
 	"net"
 	"os"
@@ -13,19 +12,23 @@ import (
 
 // rawDevice reads and writes a non-blocking socket without announcing the system call to the Go scheduler. In an idle
 // process that announcement wakes the runtime's monitor thread, which costs more than the frame; see journal/frame-cost.md.
-type rawDevice struct{ conn syscall.RawConn }
+type rawDevice struct {
+	conn             syscall.RawConn
+	reading, writing *transfer
+}
 
 func newDevice(conn net.Conn) device {
 	if tcp, ok := conn.(*net.TCPConn); ok {
 		if raw, err := tcp.SyscallConn(); err == nil {
-			return rawDevice{raw}
+			return rawDevice{raw, newTransfer("read", unix.SYS_READ), newTransfer("write", unix.SYS_WRITE)}
 		}
 	}
 	return blockingDevice{conn}
 }
 
 func (d rawDevice) Read(buffer []byte) (int, error) {
-	count, err := transferBytes(d.conn.Read, "read", unix.SYS_READ, buffer)
+	d.reading.buffer = buffer
+	count, err := d.reading.takeResult(d.conn.Read(d.reading.attempt))
 	if count == 0 && err == nil && len(buffer) > 0 {
 		return 0, io.EOF
 	}
@@ -35,20 +38,15 @@ func (d rawDevice) Read(buffer []byte) (int, error) {
 func (d rawDevice) Write(buffer []byte) (total int, err error) {
 	var count int
 	for ; total < len(buffer) && err == nil; total += count {
-		count, err = transferBytes(d.conn.Write, "write", unix.SYS_WRITE, buffer[total:])
+		d.writing.buffer = buffer[total:]
+		count, err = d.writing.takeResult(d.conn.Write(d.writing.attempt))
 	}
 	return total, err
 }
 
 func (d rawDevice) TryWrite(buffer []byte) (int, error) {
-	callOnce := func(operation func(uintptr) bool) error {
-		return d.conn.Control(func(descriptor uintptr) { operation(descriptor) })
-	}
-	count, err := transferBytes(callOnce, "write", unix.SYS_WRITE, buffer)
-	if errors.Is(err, unix.EAGAIN) {
-		return 0, nil
-	}
-	return count, err
+	d.writing.buffer = buffer
+	return d.writing.takeResult(d.conn.Write(d.writing.attemptOnce))
 }
 
 func (d rawDevice) CountUnsentBytes() int {
@@ -74,21 +72,36 @@ func (d rawDevice) WaitForDrain() error {
 	})
 }
 
-// transferBytes makes the system call trap whenever poll finds the socket ready, until it does not fail with EAGAIN.
-func transferBytes(poll func(func(uintptr) bool) error, name string, trap uintptr, buffer []byte) (int, error) {
-	var count uintptr
-	var errno unix.Errno
-	err := poll(func(descriptor uintptr) bool {
-		for errno = unix.EINTR; errno == unix.EINTR; {
-			count, _, errno = unix.RawSyscall(trap, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(buffer))), uintptr(len(buffer)))
+// transfer is the system call of one direction, which has one caller at a time. Its callbacks for syscall.RawConn are
+// allocated once.
+type transfer struct {
+	name   string
+	buffer []byte
+	count  uintptr
+	errno  unix.Errno
+	// attempt asks to be called again when the socket is ready, and attemptOnce does not.
+	attempt, attemptOnce func(descriptor uintptr) (isDone bool)
+}
+
+func newTransfer(name string, trap uintptr) *transfer {
+	t := &transfer{name: name}
+	t.attemptOnce = func(descriptor uintptr) bool {
+		for t.errno = unix.EINTR; t.errno == unix.EINTR; {
+			t.count, _, t.errno = unix.RawSyscall(trap, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(t.buffer))), uintptr(len(t.buffer)))
 		}
-		return errno != unix.EAGAIN
-	})
-	switch {
-	case err != nil:
-		return 0, err
-	case errno != 0:
-		return 0, os.NewSyscallError(name, errno)
+		return true
 	}
-	return int(count), nil
+	t.attempt = func(descriptor uintptr) bool { return t.attemptOnce(descriptor) && t.errno != unix.EAGAIN }
+	return t
+}
+
+func (t *transfer) takeResult(pollError error) (int, error) {
+	t.buffer = nil
+	switch {
+	case pollError != nil || t.errno == unix.EAGAIN:
+		return 0, pollError
+	case t.errno != 0:
+		return 0, os.NewSyscallError(t.name, t.errno)
+	}
+	return int(t.count), nil
 }

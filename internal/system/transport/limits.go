@@ -87,8 +87,10 @@ const (
 	maxIPsPerFamily   = 4
 
 	queueEntryOverhead = 32
-	// crypto/tls keeps, for each connection, a buffer of up to twice the largest record that it has received.
-	recordSize     = 4 << 10
+	// crypto/tls keeps, for each connection, a buffer for the largest record that it has received.
+	recordSize = 4 << 10
+	// lookaheadSize lets one read return a small frame, or the rest of a record and the next header.
+	lookaheadSize  = 512
 	writeBatchSize = 32 << 10
 	// maxUnsentSize is the most that a control frame finds in the kernel's buffer, beside one bulk frame.
 	maxUnsentSize = 16 << 10

@@ -25,6 +25,9 @@ type socket struct {
 	spendBudget    func(cost time.Duration) error
 	handshakeBytes int
 	records        recordCounter
+	// lookahead is the part of lookaheadBuffer that Read has not yet returned.
+	lookahead       []byte
+	lookaheadBuffer [lookaheadSize]byte
 
 	isReading atomic.Bool
 	// readTicks counts the monitor ticks for which the current Read has been blocked.
@@ -48,7 +51,21 @@ func (t *Transport) newSocket(raw net.Conn) *socket {
 	return s
 }
 
-func (s *socket) Read(buffer []byte) (int, error) {
+// Read returns no byte beyond the end of a TLS record. The input buffer of crypto/tls never shrinks, and doubles whenever a
+// record begins behind another one.
+func (s *socket) Read(buffer []byte) (count int, err error) {
+	if len(s.lookahead) > 0 {
+		count, _ = s.records.skipRecord(s.lookahead[:copy(buffer, s.lookahead)])
+		s.lookahead = s.lookahead[count:]
+		return count, nil
+	}
+	count, err = s.readDevice(buffer[:min(len(buffer), s.records.remainingSize+lookaheadSize)])
+	returnedCount, _ := s.records.skipRecord(buffer[:count])
+	s.lookahead = append(s.lookaheadBuffer[:0], buffer[returnedCount:count]...)
+	return returnedCount, err
+}
+
+func (s *socket) readDevice(buffer []byte) (int, error) {
 	if s.spendBudget == nil {
 		if s.handshakeBytes == maxHandshakeBytes {
 			return 0, fmt.Errorf("handshake exceeds %d bytes", maxHandshakeBytes)
@@ -60,11 +77,11 @@ func (s *socket) Read(buffer []byte) (int, error) {
 	count, err := s.device.Read(buffer)
 	s.isReading.Store(false)
 	s.counters.bytesReceived.Add(uint64(count))
-	recordCount := s.records.countRecords(buffer[:count])
 	if s.spendBudget == nil {
 		s.handshakeBytes += count
 	} else if err == nil {
-		err = s.spendBudget(time.Duration(max(1, recordCount)) * budget.RecordCost)
+		ahead := s.records
+		err = s.spendBudget(time.Duration(max(1, ahead.countRecords(buffer[:count]))) * budget.RecordCost)
 	}
 	return count, err
 }
@@ -78,19 +95,30 @@ type recordCounter struct {
 
 // countRecords returns the number of record headers that end in the stream's next bytes.
 func (r *recordCounter) countRecords(data []byte) (count int) {
-	for len(data) > r.remainingSize {
-		copied := copy(r.header[r.headerSize:], data[r.remainingSize:])
-		data = data[r.remainingSize+copied:]
-		r.remainingSize = 0
-		r.headerSize += copied
-		if r.headerSize == len(r.header) {
-			r.headerSize = 0
-			r.remainingSize = int(binary.BigEndian.Uint16(r.header[3:]))
+	for len(data) > 0 {
+		size, hasHeader := r.skipRecord(data)
+		data = data[size:]
+		if hasHeader {
 			count++
 		}
 	}
-	r.remainingSize -= len(data)
 	return count
+}
+
+// skipRecord passes the stream's next bytes, up to the end of one record. hasHeader is true if its header ends in them.
+func (r *recordCounter) skipRecord(data []byte) (size int, hasHeader bool) {
+	if r.remainingSize == 0 {
+		size = copy(r.header[r.headerSize:], data)
+		r.headerSize += size
+		hasHeader = r.headerSize == len(r.header)
+	}
+	if hasHeader {
+		r.headerSize = 0
+		r.remainingSize = int(binary.BigEndian.Uint16(r.header[3:]))
+	}
+	bodySize := min(r.remainingSize, len(data)-size)
+	r.remainingSize -= bodySize
+	return size + bodySize, hasHeader
 }
 
 // batchPool is shared, so that an idle connection holds no write buffer.
