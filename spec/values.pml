@@ -3,7 +3,8 @@
  * such a quorum, and agreement.pml shows that it is unique, so this model has no locks or precommits.
  *
  * A value is a set of two dealers, as a bit mask. A complaint reaches each member at any time or never. Round 0 is
- * leaderless. In round 1 every value is proposed. The malicious member has signed every report and prevote.
+ * leaderless. In round 1 a member may prevote any value that it accepts, which covers all proposals and version 3's second
+ * leaderless round. The malicious member has signed every report and prevote.
  *
  * Properties of each value with a prevote quorum:
  *  - onlyProofDisqualifies (G6): an honest member holds a complaint against each of its dealers.

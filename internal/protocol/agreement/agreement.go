@@ -53,8 +53,10 @@ type Config struct {
 	Proposers []int
 	// MaxFaultyCount is the result of CountMaxFaulty. It bounds the consecutive scheduled rounds that faulty members can fail.
 	MaxFaultyCount int
-	// HasLottery makes round 0 leaderless, and rounds 1 to MaxFaultyCount lottery rounds.
+	// HasLottery makes rounds 0 to LastLeaderlessRound leaderless, and the others up to MaxFaultyCount lottery rounds.
 	HasLottery bool
+	// LastLeaderlessRound is 0 or 1.
+	LastLeaderlessRound uint32
 }
 
 type roundStep struct {

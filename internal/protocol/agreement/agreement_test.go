@@ -41,6 +41,7 @@ func newTestMember(self, memberCount int) *testMember {
 			IsValid:     func(chain.Hash) bool { return true },
 			ObjectsTo:   func(chain.Hash) bool { return false },
 			IsSuspected: func(int) bool { return false },
+			IsSilent:    func(int) bool { return false },
 		},
 	}
 }
@@ -205,7 +206,7 @@ func TestRequestsOfFPlusOneMembersEndLotteryRoundAfterLocalTimeout(t *testing.T)
 func TestRestoredMemberNeverVotesTwiceOrInEarlierRound(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		member := newTestMember(4, 4)
-		hasLottery := rapid.Bool().Draw(t, "hasLottery")
+		hasLottery, lastLeaderlessRound := rapid.Bool().Draw(t, "hasLottery"), rapid.Uint32Range(0, 1).Draw(t, "lastLeaderlessRound")
 		member.config.HasLottery = hasLottery
 		var stored []Statement
 		signedSteps, highestRound := map[roundStep]bool{}, uint32(0)
@@ -220,6 +221,7 @@ func TestRestoredMemberNeverVotesTwiceOrInEarlierRound(t *testing.T) {
 			}
 			member = newTestMember(4, 4)
 			member.config.HasLottery = hasLottery
+			member.config.LastLeaderlessRound = lastLeaderlessRound
 			member.conditions.WinsLottery = func(uint32) bool { return true }
 			for _, restored := range rapid.Permutation(stored).Draw(t, "order") {
 				member.Observe(restored)
@@ -325,6 +327,53 @@ func TestSplitLeaderlessRoundEndsWhenNothingIsAwaited(t *testing.T) {
 	member.expectSigned(t)
 	member.conditions.IsValid = func(chain.Hash) bool { return true }
 	member.expectSigned(t, newStatement(StepRoundChange, 7, Ballot{Round: 1}))
+}
+
+// newSplitMember returns a member of version 3 that has seen round 0 split, and awaits the prevote of member 6.
+func newSplitMember() *testMember {
+	member := newLotteryMember(0)
+	member.config.LastLeaderlessRound = 1
+	member.observeAll(StepPrevote, Ballot{0, valueA}, 1, 2, 3, 4)
+	member.observeAll(StepPrevote, Ballot{0, valueB}, 5)
+	member.signAll()
+	return member
+}
+
+func TestSilentMemberIsAwaitedOnlyBeforeRoundWithProposals(t *testing.T) {
+	member := newSplitMember()
+	member.conditions.IsSilent = func(member int) bool { return member == 6 }
+	member.expectSigned(t, newStatement(StepRoundChange, 7, Ballot{Round: 1}))
+	member.observeAll(StepRoundChange, Ballot{Round: 1}, 1, 2, 3, 4)
+	member.observeAll(StepPrevote, Ballot{1, valueA}, 1, 2, 3, 4)
+	member.expectSigned(t, newStatement(StepPrevote, 7, Ballot{1, ownValue}))
+	member.expectRoundChangeAt(t, 4*testHopTime, 2)
+}
+
+func TestSecondLeaderlessRoundAwaitsEarlierValuesForTwoHops(t *testing.T) {
+	for _, isValueFetched := range []bool{true, false} {
+		member := newSplitMember()
+		member.conditions.IsValid = func(value chain.Hash) bool { return value != valueB }
+		member.observeAll(StepRoundChange, Ballot{Round: 1}, member.config.Proposers...)
+		member.expectSigned(t)
+		if isValueFetched {
+			member.conditions.IsValid = func(chain.Hash) bool { return true }
+		} else {
+			member.conditions.Now = prevoteHop*testHopTime - 1
+			member.expectSigned(t)
+			member.advanceClock()
+		}
+		member.expectSigned(t, newStatement(StepPrevote, 7, Ballot{1, ownValue}))
+		if now := member.conditions.Now; now > prevoteHop*testHopTime {
+			t.Errorf("prevoted after %v, expected at most %v", now, prevoteHop*testHopTime)
+		}
+	}
+}
+
+func TestSecondLeaderlessRoundKeepsLock(t *testing.T) {
+	member := newSplitMember()
+	member.observeAll(StepPrecommit, Ballot{0, valueA}, 7)
+	member.observeAll(StepRoundChange, Ballot{Round: 1}, member.config.Proposers...)
+	member.expectSigned(t, newStatement(StepPrevote, 7, Ballot{1, valueA}))
 }
 
 func TestLotteryWinnerProposesAndJustifiesLateQuorum(t *testing.T) {

@@ -16,6 +16,7 @@ const (
 	// proposer, but the faulty members may have all earlier turns.
 	ScheduledRound RoundKind = iota
 	// LeaderlessRound has no proposer. Each member prevotes its own value, so it decides if q values are equal.
+	// In round 1 a member first obtains the values of round 0, so its own is their union.
 	LeaderlessRound
 	// LotteryRound has several proposers with unpredictable ranks, and members prevote the proposal of the lowest. A
 	// silent member costs nothing, and a malicious one has the lowest rank with a probability below 1/3.
@@ -70,12 +71,12 @@ func CountMaxFaulty(members *committee.Committee) int {
 	return count
 }
 
-// ClassifyRound returns the kind of a round. It reads only MaxFaultyCount and HasLottery.
+// ClassifyRound returns the kind of a round. It reads only MaxFaultyCount, HasLottery and LastLeaderlessRound.
 func (c Config) ClassifyRound(round uint32) RoundKind {
 	switch {
 	case !c.HasLottery || int(round) > c.MaxFaultyCount:
 		return ScheduledRound
-	case round == 0:
+	case round <= c.LastLeaderlessRound:
 		return LeaderlessRound
 	default:
 		return LotteryRound
@@ -85,14 +86,14 @@ func (c Config) ClassifyRound(round uint32) RoundKind {
 // ComputeRoundTimeout returns how long a member stays in a round in which it has signed voteCount votes, from 0 to 2.
 func (c Config) ComputeRoundTimeout(round uint32, voteCount int, hopTime time.Duration) time.Duration {
 	var hopCount int
-	switch c.ClassifyRound(round) {
-	case ScheduledRound:
+	switch {
+	case c.ClassifyRound(round) == ScheduledRound:
 		// A vote adds a whole timeout, because without relays it needs a sync to cross a missing link.
 		hopCount = timeoutHop * (1 + voteCount)
-	case LeaderlessRound:
+	case round == 0:
 		// After their prevotes, members fetch each other's values in one hop, and their entries in the next.
 		hopCount = 2 * max(1, voteCount)
-	case LotteryRound:
+	default:
 		hopCount = timeoutHop + voteCount
 	}
 	return time.Duration(hopCount) * c.scaleHopTime(round, hopTime)
@@ -106,8 +107,8 @@ func (c Config) scaleHopTime(round uint32, hopTime time.Duration) time.Duration 
 	return hopTime << doublings
 }
 
-// roundTimer starts when the member is ready, and again in each round. Every honest member prevotes in a leaderless round,
-// so there the timeout starts only with the q-th prevote.
+// roundTimer starts when the member is ready, and again in each round. Every honest member prevotes in a leaderless
+// round 0, so there the timeout starts only with the q-th prevote.
 type roundTimer struct {
 	isRunning bool
 	round     uint32
@@ -125,7 +126,7 @@ func (a *Agreement) updateTimer(conditions Conditions) {
 	}
 	if round := a.GetRound(); !a.timer.isRunning || a.timer.round != round {
 		a.timer = roundTimer{isRunning: true, round: round, startedAt: conditions.Now}
-		a.timer.awaitsPrevotes = a.config.ClassifyRound(round) == LeaderlessRound
+		a.timer.awaitsPrevotes = a.config.HasLottery && round == 0
 		if !a.config.HasLottery && a.extendedRoundCount < min(a.quorumCount, maxExtendedRoundCount) && a.highestQuorum.Round < round {
 			a.extendedRoundCount++
 			a.timer.extendedHopTime = conditions.Hop.Minimum << min(a.extendedRoundCount, maxExtensionDoublings)
@@ -164,6 +165,14 @@ func (a *Agreement) computePrevoteTime() time.Duration {
 		return a.computeHopEnd(prevoteHop, a.timer.hop.Minimum) + a.timer.hop.Local
 	}
 	return a.timer.startedAt
+}
+
+// computeFetchEnd returns until when a member in a leaderless round 1 waits for the values of round 0.
+func (a *Agreement) computeFetchEnd() time.Duration {
+	if a.timer.round == 0 || a.config.ClassifyRound(a.timer.round) != LeaderlessRound {
+		return a.timer.startedAt
+	}
+	return a.computeHopEnd(prevoteHop, a.timer.hop.Measured)
 }
 
 func (a *Agreement) computeRoundEnd(hopTime time.Duration) time.Duration {
@@ -230,16 +239,24 @@ func (a *Agreement) hasFailedProposer(conditions Conditions) bool {
 
 // isSplit ends a leaderless round without a quorum before its timeout, if no prevote is awaited and no value is left to fetch.
 func (a *Agreement) isSplit(conditions Conditions) bool {
-	if a.config.ClassifyRound(a.GetRound()) != LeaderlessRound || a.timer.awaitsPrevotes || a.highestQuorum != nil {
+	round := a.GetRound()
+	voters := a.getVoters(round)
+	if a.config.ClassifyRound(round) != LeaderlessRound || !voters.HasQuorum() || a.highestQuorum != nil || !a.holdsPrevotedValues(conditions) {
 		return false
 	}
+	return !slices.ContainsFunc(a.config.Proposers, func(member int) bool {
+		// A silent member may only be slow. Its value can wait for another leaderless round, but a proposer must know it.
+		return !voters.Contains(member) && !conditions.IsSuspected(member) && (round == a.config.LastLeaderlessRound || !conditions.IsSilent(member))
+	})
+}
+
+func (a *Agreement) holdsPrevotedValues(conditions Conditions) bool {
 	for ballot := range a.prevoteWeights {
 		if !conditions.IsValid(ballot.Value) {
 			return false
 		}
 	}
-	isAwaited := func(member int) bool { return !a.getVoters(0).Contains(member) && !conditions.IsSuspected(member) }
-	return !slices.ContainsFunc(a.config.Proposers, isAwaited)
+	return true
 }
 
 // isSkipped applies suspicion only to each member's first turn. In a sparsely connected mesh every proposer is
@@ -261,5 +278,5 @@ func (a *Agreement) AddDeadlines(now time.Duration, wake *timing.Deadline) {
 	if a.decision != nil || !a.timer.isRunning || a.timer.awaitsPrevotes {
 		return
 	}
-	wake.ArmByNext(now, a.computeProposalTime(), a.computePrevoteTime(), a.computeTimeoutTime(), a.computeJoinTime())
+	wake.ArmByNext(now, a.computeProposalTime(), a.computePrevoteTime(), a.computeFetchEnd(), a.computeTimeoutTime(), a.computeJoinTime())
 }

@@ -21,6 +21,8 @@ type Conditions struct {
 	ObjectsTo func(chain.Hash) bool
 	// IsSuspected reports whether a member is unlikely to propose.
 	IsSuspected func(member int) bool
+	// IsSilent reports whether a member has sent nothing for so long that it has probably stopped.
+	IsSilent func(member int) bool
 	// WinsLottery reports whether this member may propose in a lottery round.
 	WinsLottery func(round uint32) bool
 }
@@ -94,10 +96,7 @@ func (a *Agreement) selectPrevote(conditions Conditions) (chain.Hash, bool) {
 		return chain.Hash{}, false
 	}
 	if a.config.ClassifyRound(a.GetRound()) == LeaderlessRound {
-		if a.highestQuorum != nil {
-			return a.highestQuorum.Value, a.mayPrevote(a.highestQuorum.Value, conditions)
-		}
-		return conditions.BuildValue(), true
+		return a.selectLeaderlessPrevote(conditions)
 	}
 	for _, proposal := range a.proposals[a.GetRound()] {
 		if a.mayPrevote(proposal.Value, conditions) {
@@ -105,6 +104,16 @@ func (a *Agreement) selectPrevote(conditions Conditions) (chain.Hash, bool) {
 		}
 	}
 	return chain.Hash{}, false
+}
+
+func (a *Agreement) selectLeaderlessPrevote(conditions Conditions) (chain.Hash, bool) {
+	if ballot := selectHigher(a.highestQuorum, a.lock); ballot != nil {
+		return ballot.Value, a.mayPrevote(ballot.Value, conditions)
+	}
+	if conditions.Now < a.computeFetchEnd() && !a.holdsPrevotedValues(conditions) {
+		return chain.Hash{}, false
+	}
+	return conditions.BuildValue(), true
 }
 
 // mayPrevote applies the lock and the objection. A prevote quorum overrides the objection, because members may be locked

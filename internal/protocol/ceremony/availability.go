@@ -11,6 +11,8 @@ import (
 // with the dealing: none of those can have relied on f+1 earlier prevotes. So a member on a thin link votes with its parts.
 type availability struct {
 	*parameters
+	// countSources returns the number of peers that offer a dealer's missing dealing.
+	countSources func(dealer int) int
 	// isVouched holds the hashes of the entries of the values that f+1 members have prevoted.
 	isVouched map[chain.Hash]bool
 	// unreadValues holds those values until their lists arrive. supportedCount includes the others.
@@ -18,8 +20,8 @@ type availability struct {
 	supportedCount int
 }
 
-func newAvailability(parameters *parameters) *availability {
-	return &availability{parameters: parameters, isVouched: map[chain.Hash]bool{}}
+func newAvailability(parameters *parameters, countSources func(int) int) *availability {
+	return &availability{parameters: parameters, countSources: countSources, isVouched: map[chain.Hash]bool{}}
 }
 
 func (a *availability) isAvailable(dealing *Message) bool {
@@ -40,8 +42,10 @@ func (a *availability) readSupportedValues(dealings *stageState) {
 		}
 		for hash := range slices.Chunk(dealings.values.getBody(value), hashSize) {
 			a.isVouched[chain.Hash(hash)] = true
+			if dealing := dealings.transcript.find(KindDealing, chain.Hash(hash)); dealing != nil {
+				dealings.items.offerItem(dealing)
+			}
 		}
-		dealings.collectHeldItems()
 		return true
 	})
 }

@@ -153,7 +153,7 @@ func New(config Config, records []Record) (*Ceremony, error) {
 	c.peers = newPeerTable(parameters, config, &c.clock, &c.outbox)
 	c.relays = newRelayTable(c.peers, &c.outbox)
 	c.verification = newVerification(parameters, config)
-	c.availability = newAvailability(parameters)
+	c.availability = newAvailability(parameters, func(dealer int) int { return c.bodies.CountSources(dealer) })
 	lottery := newLottery(parameters, config.Key)
 	c.dealings = newStageState(StageDealings, dealingRules{c.transcript, c.verification, c.availability}, config.DealingWindow, c.transcript, c.peers, lottery)
 	c.reports = newStageState(StageReports, selectReportRules(c.dealings), config.ComplaintWindow, c.transcript, c.peers, lottery)

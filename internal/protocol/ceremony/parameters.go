@@ -191,7 +191,12 @@ func (p *parameters) isValidBody(message *Message) bool {
 
 // describeAgreement returns the configuration of both agreements, without their proposer orders.
 func (p *parameters) describeAgreement() agreement.Config {
-	return agreement.Config{Self: p.self, Committee: p.committee, MaxFaultyCount: p.maxFaultyCount, HasLottery: !p.isVersion1()}
+	config := agreement.Config{Self: p.self, Committee: p.committee, MaxFaultyCount: p.maxFaultyCount, HasLottery: !p.isVersion1()}
+	if p.announcement.ProtocolVersion >= chain.ProtocolVersion3 {
+		// A proposal has 32 bytes per dealing, which a member on a thin link cannot send to all in time.
+		config.LastLeaderlessRound = 1
+	}
+	return config
 }
 
 func (p *parameters) isVersion1() bool {

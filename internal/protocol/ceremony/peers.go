@@ -217,6 +217,10 @@ func (t *peerTable) computeSilenceEnd(member int) time.Duration {
 	return max(t.states[member].lastFrameAt, t.states[member].connectedAt) + t.getHopTime() + failureTimeout
 }
 
+func (t *peerTable) isSilent(member int) bool {
+	return t.clock.Monotonic >= t.computeSilenceEnd(member)
+}
+
 // computeSuspicionTime returns when a member loses its turn as a scheduled proposer, unless it answers.
 func (t *peerTable) computeSuspicionTime(member int) time.Duration {
 	switch state := &t.states[member]; {
@@ -239,6 +243,10 @@ func (t *peerTable) checkLiveness(isSelected func(member int) bool) {
 		t.states[member].checkedAt = t.clock.Monotonic
 	}
 	t.outbox.sendLivenessCheck(members, &wire.LivenessCheck{})
+}
+
+func (t *peerTable) wasCheckedAfter(member int, since time.Duration) bool {
+	return t.states[member].checkedAt > max(0, since)
 }
 
 // measureRoundTrip runs after a failed round. It checks all members, so all silent proposers are found together.

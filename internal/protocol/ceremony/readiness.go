@@ -6,6 +6,15 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/committee"
 )
 
+const (
+	// checkInterval is the least time between two liveness checks of one member. scanInterval is how soon a due one is sent.
+	checkInterval = failureTimeout / 2
+	scanInterval  = checkInterval / 4
+	// ampleSourceCount is the number of sources with which an item arrives whether or not its author runs. With a third of the
+	// members stopped, all of them are for one item in 6,000.
+	ampleSourceCount = 8
+)
+
 // itemCollector holds each member's first valid item of a stage, and decides when this member is ready: when it stops
 // waiting for more. With items of the required weight it could vote, but a healthy member's dealing or complaint must not be left out. So it
 // waits for each member that answers, or may be about to connect. These waits run concurrently, and the window bounds them.
@@ -23,14 +32,17 @@ type itemCollector struct {
 	// awaitedMember is the last result of findMember.
 	awaitedMember int
 
+	// startedAt is the time from which the items are due, once hasStarted is set.
+	hasStarted bool
+	startedAt  time.Duration
 	// quorumAt is the time of the first event with items of the required weight, once hasQuorum is set.
 	hasQuorum bool
 	quorumAt  time.Duration
 	// quietAt is one hop after the last item. The missing ones are then not just in flight.
 	quietAt time.Duration
-	// livenessCheckAt is when the missing members are checked next.
-	livenessCheckAt time.Duration
-	wakeAt          time.Duration
+	// scanAt is when the next liveness checks are sent.
+	scanAt time.Duration
+	wakeAt time.Duration
 }
 
 func newItemCollector(rules stageRules, window time.Duration, transcript *transcript, peers *peerTable) *itemCollector {
@@ -48,7 +60,15 @@ func (c *itemCollector) offerItem(item *Message) {
 	c.authors.Add(item.Author)
 	c.lastAuthor = c.rules.findLastAuthor(c.authors)
 	c.quietAt = c.peers.clock.Monotonic + c.peers.getHopTime()
-	c.livenessCheckAt = c.quietAt
+}
+
+// start begins the liveness checks. Unless it is called earlier, that happens with the required weight.
+func (c *itemCollector) start() {
+	if !c.hasStarted {
+		c.hasStarted = true
+		c.startedAt = c.peers.clock.Monotonic
+		c.scanAt = c.startedAt + c.peers.getHopTime()
+	}
 }
 
 func (c *itemCollector) hasItem(author int) bool {
@@ -78,28 +98,55 @@ func (c *itemCollector) listMissingMembers() []int {
 // to a value without a healthy member's item.
 func (c *itemCollector) updateReadiness(isUnderway bool, holdsHonestVotersValue func() bool) {
 	now := c.peers.clock.Monotonic
-	if c.isReady || c.authors.GetWeight() < c.rules.getRequiredItemWeight() {
+	if c.isReady {
 		return
 	}
-	if !c.hasQuorum {
+	if !c.hasQuorum && c.authors.GetWeight() >= c.rules.getRequiredItemWeight() {
+		c.start()
 		c.hasQuorum = true
 		c.quorumAt = now
-		c.livenessCheckAt = now
+		c.scanAt = now
 	}
-	waitEnd := now
+	c.wakeAt = never
+	if c.hasQuorum {
+		c.wakeAt = c.findWaitEnd(holdsHonestVotersValue)
+		c.isReady = isUnderway || now >= c.wakeAt
+	}
+	if c.isReady || !c.hasStarted || (!c.hasQuorum && now >= c.startedAt+c.window) {
+		return
+	}
+	if now >= c.scanAt {
+		c.scanAt = now + scanInterval
+		c.peers.checkLiveness(c.isCheckDue)
+	}
+	c.wakeAt = min(c.wakeAt, c.scanAt)
+}
+
+// findWaitEnd returns the end of any one wait, or 0 if there is none.
+func (c *itemCollector) findWaitEnd(holdsHonestVotersValue func() bool) time.Duration {
 	// Once an honest member has seen the returned members fail too, a value with their items could only split round 0.
 	if c.findMember(c.isAwaitedUnconditionally) || (c.findMember(c.isAwaited) && !holdsHonestVotersValue()) {
-		waitEnd = min(c.computeWaitEnd(c.awaitedMember), c.quorumAt+c.window)
+		return min(c.computeWaitEnd(c.awaitedMember), c.quorumAt+c.window)
 	}
-	c.isReady = isUnderway || now >= waitEnd
-	if !c.isReady && now >= c.livenessCheckAt {
-		c.livenessCheckAt = now + failureTimeout/2
-		c.peers.checkLiveness(func(member int) bool {
-			isAwaitedUntilFailure := c.rules.computeWaitEnd(member, never, now) == never
-			return isAwaitedUntilFailure && c.isAwaited(member)
-		})
+	return 0
+}
+
+// isCheckDue selects the members on which this one's wait may come to depend. Their checks begin before the other items have
+// arrived, so the time to detect a failure overlaps with the download.
+func (c *itemCollector) isCheckDue(member int) bool {
+	now, sourceCount := c.peers.clock.Monotonic, c.rules.countSources(member)
+	isAwaitedUntilFailure := c.isAwaited(member) && c.rules.computeWaitEnd(member, never, now) == never
+	switch {
+	case !isAwaitedUntilFailure || sourceCount >= ampleSourceCount || c.peers.wasCheckedAfter(member, now-checkInterval):
+		return false
+	case c.hasQuorum:
+		return true
+	case sourceCount == 0 && now >= c.quietAt:
+		return c.peers.dealers.isCandidate(member)
+	default:
+		isSilent := now >= max(c.startedAt, c.peers.states[member].lastFrameAt)+checkInterval
+		return isSilent && (sourceCount > 0 || c.peers.dealers.isPrimary(member))
 	}
-	c.wakeAt = min(waitEnd, c.livenessCheckAt)
 }
 
 // findMember sets awaitedMember to a member that satisfies a condition, if there is one. It starts at the last result, so
@@ -130,7 +177,7 @@ func (c *itemCollector) computeWaitEnd(member int) time.Duration {
 		return 0
 	}
 	failureAt := c.peers.computeFailureTime(member)
-	if c.peers.isConnected(member) && failureAt > c.quorumAt {
+	if c.peers.isConnected(member) && failureAt > c.startedAt {
 		// While other items arrive, this member's own backlog may hide the answer.
 		failureAt = max(failureAt, c.quietAt)
 	}

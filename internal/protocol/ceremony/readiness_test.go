@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/wire"
 )
 
 // newWaitingFixture returns a member that has just received the dealings of all but members 6 and 7, and has never been
@@ -89,4 +90,51 @@ func TestOnlyReportsOfAgreedDealersAreAwaited(t *testing.T) {
 			t.Errorf("isAwaited is %t for the report of member %d, expected %t", isAwaited, member, isAgreed)
 		}
 	}
+}
+
+func TestSilenceEndsWaitOnlyForReportOfMemberThatDidNotVote(t *testing.T) {
+	f := newVersionedFixture(t, 7, chain.ProtocolVersion2)
+	f.dealings.items.window = time.Minute
+	for member := 2; member <= f.memberCount; member++ {
+		f.deliverFrame(member, f.buildBatchFrame(f.signAs(member, Message{Kind: KindDealing})))
+	}
+	for _, kind := range []Kind{KindPrevote, KindPrecommit} {
+		f.deliverFromQuorum(Message{Kind: kind, Stage: StageDealings, Subject: f.dealings.buildValue()})
+	}
+	f.runUntil(testStart.Add(2 * failureTimeout))
+	f.deliverFrame(6, f.buildLivenessFrame(true))
+	now := f.clock.Monotonic
+	// Member 3 has voted, and member 6 has just sent a frame.
+	for member, expected := range map[int]bool{3: true, 6: true, 7: false} {
+		if isAwaited := f.reports.items.rules.computeWaitEnd(member, never, now+time.Second) > now; isAwaited != expected {
+			t.Errorf("isAwaited is %t for the report of member %d, expected %t", isAwaited, member, expected)
+		}
+	}
+}
+
+func TestOfferedDealingOfFailedDealerIsAwaited(t *testing.T) {
+	f := newWaitingFixture(t, 6, 7)
+	f.runUntil(testStart.Add(failureTimeout - time.Millisecond))
+	status := &wire.DealingStatus{HeldDealers: f.committee.NewSet(6).Encode()}
+	f.deliverFrame(2, &wire.CeremonyFrame{CeremonyId: f.id[:], Payload: &wire.CeremonyFrame_DealingStatus{DealingStatus: status}})
+	f.runUntil(testStart.Add(failureTimeout + scanInterval))
+	if f.dealings.items.isReady {
+		t.Fatal("isReady is true while member 2 offers the dealing of member 6")
+	}
+	f.runUntil(testStart.Add(3 * failureTimeout))
+	if !f.dealings.items.isReady {
+		t.Error("isReady is false although member 2 has failed to deliver")
+	}
+}
+
+func TestFailureDetectionOverlapsWithDownload(t *testing.T) {
+	const downloadTime = 2 * failureTimeout
+	f := newVersionedFixture(t, 7, chain.ProtocolVersion2)
+	f.dealings.items.window = time.Minute
+	for member := 2; member <= f.memberCount; member++ {
+		f.finishSync(member)
+	}
+	f.runUntil(testStart.Add(downloadTime))
+	f.deliverFromQuorum(Message{Kind: KindDealing})
+	f.expectReadinessAt(downloadTime + f.peers.getHopTime())
 }

@@ -27,7 +27,7 @@ type stageState struct {
 
 	// requiredEntries is the value of what this member held at its first prevote. It is nil until this process has prevoted.
 	requiredEntries []*Message
-	// leaderlessValue is what this member prevoted in a leaderless round. It restores requiredEntries after a restart.
+	// leaderlessValue is what this member prevoted in a leaderless round 0. It restores requiredEntries after a restart.
 	leaderlessValue chain.Hash
 	// decidedEntries is nil until the agreement has decided and this member holds every entry of the decision.
 	decidedEntries []*Message
@@ -67,7 +67,7 @@ func (s *stageState) observeMessage(message *Message) {
 	case KindRoundChange:
 		s.forwarder.addLeaver(message.Author)
 	case KindPrevote:
-		if message.Author == s.self && s.isLeaderless(message) {
+		if message.Author == s.self && message.Round == 0 && s.isLeaderless(message) {
 			s.leaderlessValue = message.Subject
 		}
 		s.fetcher.addHolder(s, message)
@@ -92,6 +92,7 @@ func (s *stageState) signStatements(sign func(Message) bool) {
 		IsValid:     s.values.isValid,
 		ObjectsTo:   s.objectsTo,
 		IsSuspected: s.isSuspected,
+		IsSilent:    s.peers.isSilent,
 		WinsLottery: func(round uint32) bool { return s.lottery.drawTicket(s.stage, round) != nil },
 	}
 	for {
@@ -110,7 +111,8 @@ func (s *stageState) signStatements(sign func(Message) bool) {
 		if !sign(message) {
 			return
 		}
-		if message.Kind == KindRoundChange {
+		if message.Kind == KindRoundChange && !s.isLeaderless(&message) {
+			// A split says nothing about the links, and a sample amid the dealings would measure their queues.
 			s.peers.measureRoundTrip()
 		}
 	}

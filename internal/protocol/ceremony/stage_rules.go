@@ -18,6 +18,8 @@ type stageRules interface {
 	getRequiredItemWeight() committee.Weight
 	// findLastAuthor returns the lowest-ranked member whose item a holder of these authors' items expects, or 0 for all.
 	findLastAuthor(authors *committee.Set) int
+	// countSources returns the number of peers that offer a missing item.
+	countSources(author int) int
 	// computeWaitEnd returns until when a missing item is awaited. failureAt is when its author counts as failed, and
 	// lateAt is one hop after the items have reached the required weight.
 	computeWaitEnd(author int, failureAt, lateAt time.Duration) time.Duration
@@ -59,9 +61,12 @@ func (r dealingRules) selectRequired(own, entries []*Message) []*Message {
 	return r.transcript.dealers.selectAsked(own, r.transcript.dealers.findLastAuthor(entries))
 }
 
-// computeWaitEnd awaits even a failed dealer while the remaining burns will outlast the agreement.
-func (r dealingRules) computeWaitEnd(_ int, failureAt, _ time.Duration) time.Duration {
-	if r.verification.hasLongBacklog() {
+func (r dealingRules) countSources(dealer int) int { return r.availability.countSources(dealer) }
+
+// computeWaitEnd awaits even a failed dealer while a peer offers its dealing, which would otherwise split round 0, and while the
+// remaining burns will outlast the agreement.
+func (r dealingRules) computeWaitEnd(dealer int, failureAt, _ time.Duration) time.Duration {
+	if r.countSources(dealer) > 0 || r.verification.hasLongBacklog() {
 		return never
 	}
 	return failureAt
@@ -89,7 +94,8 @@ func (r dealingRules) permitsOmission(omitted, entries []*Message, round uint32)
 	hasLongBacklog := r.verification.hasLongBacklog()
 	burnCount := 0
 	for _, dealing := range omitted {
-		if !r.isContested(dealing) {
+		// The omitted dealing may be a part, which listByAuthor lacks.
+		if !slices.ContainsFunc(r.transcript.listByAuthor(KindDealing, dealing.Author), func(other *Message) bool { return other != dealing }) {
 			return false
 		}
 		_, isReplaced := slices.BinarySearchFunc(entries, dealing.Author, compareAuthor)
@@ -116,6 +122,7 @@ func selectReportRules(dealings *stageState) stageRules {
 
 func (reportItems) selectValue(entries []*Message, _ uint32) []*Message { return entries }
 func (reportItems) selectRequired(own, _ []*Message) []*Message         { return own }
+func (reportItems) countSources(int) int                                { return 0 }
 func (reportItems) findLastAuthor(*committee.Set) int                   { return 0 }
 func (r reportItems) getRequiredItemWeight() committee.Weight {
 	return r.transcript.committee.GetQuorum()

@@ -8,6 +8,9 @@ func (c *Ceremony) advance() Output {
 		c.guard.updatePrecedence()
 		c.publisher.deal()
 		c.verification.isEnabled = c.canBurn()
+		if c.guard.canSign(KindDealing) {
+			c.dealings.items.start()
+		}
 		c.availability.readSupportedValues(c.dealings)
 		c.advanceStage(c.dealings)
 		c.outcome.setVerifiedCount(c.verification.countResults())

@@ -21,6 +21,8 @@ type substitution struct {
 	startedAt, stepStartedAt time.Duration
 	// wakeAt is when isDue may change without another event.
 	wakeAt time.Duration
+	// nextScanAt is when another event may read the higher-ranked members again.
+	nextScanAt time.Duration
 }
 
 // substitutionStep says whose missing dealings are expected.
@@ -40,10 +42,16 @@ const (
 
 // isDue runs on each event from the start of the ceremony, or the end of a catch-up, until this member has dealt.
 func (s *substitution) isDue() bool {
-	s.wakeAt = never
+	now := s.peers.clock.Monotonic
 	if _, isDecided := s.dealings.agreement.GetDecision(); isDecided {
+		s.wakeAt = never
 		return false
 	}
+	if now < min(s.wakeAt, s.nextScanAt) {
+		s.wakeAt = min(s.wakeAt, s.nextScanAt)
+		return false
+	}
+	s.nextScanAt = now + scanInterval
 	s.updateStep()
 	if s.step != askingAll && !s.dealers.isCandidate(s.self) {
 		return false

@@ -256,11 +256,16 @@ func (e *Exchange) AddDeadlines(wake *timing.Deadline) {
 	}
 }
 
-// IsObtainable reports whether this member lacks a dealing of dealer that a connected peer claims to hold, unless that peer
-// has failed to deliver. The claim is not signed, so it may only delay a step.
-func (e *Exchange) IsObtainable(dealer int) bool { return e.downloader.isObtainable(dealer) }
+// CountSources returns the number of connected peers that claim to hold a missing dealing of dealer, without those that have
+// failed to deliver. The claims are not signed, so they may only delay a step.
+func (e *Exchange) CountSources(dealer int) int {
+	if !e.downloader.isObtainable(dealer) {
+		return 0
+	}
+	return e.downloader.dealings[dealer].claimCount
+}
 
-// CountObtainable returns the number of dealers for which IsObtainable holds.
+// CountObtainable returns the number of dealers with a source.
 func (e *Exchange) CountObtainable() int { return e.downloader.obtainableCount }
 
 // GetProgressTime returns the monotonic time at which the last new dealing arrived.

@@ -218,11 +218,11 @@ func TestDealingIsRequestedFromOneHolderUntilThatFails(t *testing.T) {
 func TestClaimOfSilentSourceLapsesAndItsRetriesBackOff(t *testing.T) {
 	f := newFixture(t, pullMemberCount)
 	f.receiveOffer(2, 9)
-	if !f.IsObtainable(9) || f.IsObtainable(8) || f.CountObtainable() != 1 {
+	if f.CountSources(9) != 1 || f.CountSources(8) != 0 || f.CountObtainable() != 1 {
 		t.Fatalf("%d dealings are obtainable, expected only that of dealer 9", f.CountObtainable())
 	}
 	f.wait(responseTimeout)
-	if f.IsObtainable(9) || f.CountObtainable() != 0 {
+	if f.CountSources(9) != 0 || f.CountObtainable() != 0 {
 		t.Fatalf("%d dealings are obtainable after the timeout, expected 0", f.CountObtainable())
 	}
 	f.wait(time.Minute)

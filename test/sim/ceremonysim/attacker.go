@@ -28,7 +28,7 @@ var strategyGroups = [][]strategy{
 }
 
 // version3Groups need weights or threshold dealers to differ from the others.
-var version3Groups = [][]strategy{{cancellingErrors}, {silentDealer, lateDealer}, {unaskedDealing, lightProposer}, {mismatchedBody}}
+var version3Groups = [][]strategy{{cancellingErrors}, {silentDealer, lateDealer}, {unaskedDealing, lightProposer}, {mismatchedBody, partsOnlyDealer}}
 
 var strategies = slices.Concat(slices.Concat(strategyGroups, version3Groups)...)
 

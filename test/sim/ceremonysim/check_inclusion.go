@@ -45,7 +45,7 @@ func (p *participant) recordHeldItems(stage ceremony.Stage) {
 		if message.Kind == ceremony.KindPrevote && message.Stage == stage && message.Author == p.member {
 			break
 		}
-		if stage == ceremony.StageDealings && message.Kind == ceremony.KindDealing && p.isWhole(message) {
+		if stage == ceremony.StageDealings && message.Kind == ceremony.KindDealing && message.Form == ceremony.FormWhole {
 			held[p.ledger.bySignature[message.Signature].Hash] = true
 		}
 		if stage == ceremony.StageReports && message.Kind == ceremony.KindComplaint && decodeStoredMessage(record).GetVerdict() == validVerdict {

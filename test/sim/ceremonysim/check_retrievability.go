@@ -7,11 +7,6 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
 )
 
-// isWhole is false for a part of a version 3 dealing.
-func (c *committee) isWhole(dealing *ceremony.Message) bool {
-	return c.announcement.ProtocolVersion < chain.ProtocolVersion3 || len(dealing.Body) == c.session.DealingSize()
-}
-
 // checkRetrievability runs when a value of the first stage can be decided. Late members need the whole of each of its
 // dealings, which only the disk of a correct member guarantees.
 func (p *participant) checkRetrievability(value chain.Hash) {
@@ -21,7 +16,7 @@ func (p *participant) checkRetrievability(value chain.Hash) {
 	}
 	for _, holder := range p.selectNodes((*node).isCorrect) {
 		for _, record := range holder.disk.Snapshot() {
-			if message := p.decodeRecord(record); message != nil && message.Kind == ceremony.KindDealing && p.isWhole(message) {
+			if message := p.decodeRecord(record); message != nil && message.Kind == ceremony.KindDealing && message.Form == ceremony.FormWhole {
 				delete(isMissing, p.ledger.bySignature[message.Signature].Hash)
 			}
 		}

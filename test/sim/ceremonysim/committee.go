@@ -28,6 +28,8 @@ type committeeSpec struct {
 	// weightProfile and dealers apply from version 3.
 	weightProfile weightProfile
 	dealers       chain.Dealers
+	// seats, unless it is empty, replaces weightProfile. It has one byte per member.
+	seats string
 	// threshold is 0 for the default.
 	threshold int
 	timeout   time.Duration
@@ -81,6 +83,9 @@ func getCommittee(spec committeeSpec) *committee {
 		}
 		if spec.protocolVersion >= chain.ProtocolVersion3 {
 			announcement.Weights = spec.weightProfile.listWeights(spec.memberCount)
+			for index, weight := range []byte(spec.seats) {
+				announcement.Weights[index] = int(weight)
+			}
 			announcement.Dealers = spec.dealers
 		}
 		return newCommittee(spec, simulatedChainID, mustSucceed(announcement.Normalize()), keys)

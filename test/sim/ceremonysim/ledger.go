@@ -137,7 +137,7 @@ func (c *committee) decodeRecord(record store.Record) *ceremony.Message {
 	signed := decodeStoredMessage(record).GetMessage()
 	message := &ceremony.Message{
 		Kind: ceremony.Kind(signed.GetKind()), Author: int(signed.GetAuthor()), Stage: ceremony.Stage(signed.GetStage()),
-		Round: signed.GetRound(), Body: signed.GetBody(), Signature: chain.Signature(signed.GetSignature()),
+		Round: signed.GetRound(), Form: ceremony.BodyForm(signed.GetBodyForm()), Body: signed.GetBody(), Signature: chain.Signature(signed.GetSignature()),
 	}
 	copy(message.Subject[:], signed.GetSubject())
 	return message

@@ -24,19 +24,21 @@ type lotteryAttack struct {
 
 // requireNoFailedLottery runs an attack in a full mesh, and with missing links.
 func requireNoFailedLottery(t *testing.T, install func(*lotteryAttack), furtherPlans ...string) {
-	for _, text := range append([]string{"missing_links=0", "missing_links=2"}, furtherPlans...) {
-		t.Run(text, func(t *testing.T) {
-			sim.RunSeeds(t, sim.SeedRange{Count: 9}, func(seed uint64, counters sim.Counters) error {
-				result := measureLotteryAttack(seed, counters, text, install)
-				t.Logf("seed %d: delay %v, round %d", seed, result.getDelay(), result.highestRound)
-				return cmp.Or(result.violation, result.checkLotteries())
+	for _, version := range []uint32{chain.ProtocolVersion2, chain.ProtocolVersion3} {
+		for _, text := range append([]string{"missing_links=0", "missing_links=2"}, furtherPlans...) {
+			t.Run(fmt.Sprintf("version_%d/%s", version, text), func(t *testing.T) {
+				sim.RunSeeds(t, sim.SeedRange{Count: 9}, func(seed uint64, counters sim.Counters) error {
+					result := measureLotteryAttack(version, seed, counters, text, install)
+					t.Logf("seed %d: delay %v, round %d", seed, result.getDelay(), result.highestRound)
+					return cmp.Or(result.violation, result.checkLotteries())
+				})
 			})
-		})
+		}
 	}
 }
 
-func measureLotteryAttack(seed uint64, counters sim.Counters, text string, install func(*lotteryAttack)) measurement {
-	spec := committeeSpec{protocolVersion: chain.ProtocolVersion2, memberCount: 31, timeout: fullTimeout + time.Duration(seed)*time.Second}
+func measureLotteryAttack(version uint32, seed uint64, counters sim.Counters, text string, install func(*lotteryAttack)) measurement {
+	spec := committeeSpec{protocolVersion: version, memberCount: 31, timeout: fullTimeout + time.Duration(seed)*time.Second}
 	timing := defaultTiming
 	timing.workerCount = 3
 	s := newTimedSimulation(seed, spec, timing, counters)
@@ -157,7 +159,7 @@ func TestSecondDealingAtWinnerAloneFailsNoLottery(t *testing.T) {
 		l.splitFirstStage(l.nonVictims[0])
 		winner := l.findProposer(ceremony.StageDealings, 0)
 		l.observeCount(ceremony.KindRoundChange, l.quorum-l.faultLimit, func(request *ceremony.Message) {
-			if request.Stage == ceremony.StageDealings && request.Round == 1 {
+			if request.Stage == ceremony.StageDealings && int(request.Round) == l.countLeaderlessRounds() {
 				l.After(100*time.Millisecond, func() { l.sendFromNearest([]int{winner}, l.attacks[0].forgeSecondDealing()) })
 			}
 		})
@@ -167,7 +169,7 @@ func TestSecondDealingAtWinnerAloneFailsNoLottery(t *testing.T) {
 func TestHiddenLocksFailNoLotteryOnSlowDisks(t *testing.T) {
 	var firstFailure error
 	for seed := uint64(0); seed < 16 && firstFailure == nil; seed++ {
-		result := measureLotteryAttack(seed, sim.Counters{}, "slow_commit=200ms,slow_commit.on=all", (*lotteryAttack).hideLocks)
+		result := measureLotteryAttack(chain.ProtocolVersion2, seed, sim.Counters{}, "slow_commit=200ms,slow_commit.on=all", (*lotteryAttack).hideLocks)
 		require.NoError(t, result.violation)
 		firstFailure = result.checkLotteries()
 	}

@@ -16,8 +16,8 @@ import (
 
 // With -sim.size=150 -sim.seeds=0-99 -v the test prints the distribution of the delay at full size.
 func TestFirstLotteryWithHonestWinnerDecides(t *testing.T) {
-	runSettings(t, []int{1, 16}, func(t *testing.T, base trial) {
-		if base.protocolVersion != chain.ProtocolVersion2 {
+	runVersions(t, selectProtocolVersions(2, 3), []int{1, 16}, func(t *testing.T, base trial) {
+		if base.protocolVersion < chain.ProtocolVersion2 {
 			t.Skip("version 1 has no lottery")
 		}
 		var mutex sync.Mutex

@@ -15,8 +15,8 @@ import (
 // Just before the first prevotes of the second stage, up to four honest members each receive a complaint that no other holds,
 // and so require it. The malicious members prevote those values too, and answer no fetch of them.
 func TestDecoyVotersDoNotHideWhatOneMemberRequires(t *testing.T) {
-	runSettings(t, []int{16}, func(t *testing.T, base trial) {
-		if base.protocolVersion != chain.ProtocolVersion2 {
+	runVersions(t, selectProtocolVersions(2, 3), []int{16}, func(t *testing.T, base trial) {
+		if base.protocolVersion < chain.ProtocolVersion2 {
 			t.Skip("version 1 has no lottery")
 		}
 		sim.RunSeeds(t, sim.SeedRange{Count: 6}, func(seed uint64, counters sim.Counters) error {

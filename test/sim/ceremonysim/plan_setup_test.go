@@ -82,10 +82,7 @@ func (s *planSetup) selectFaultyMembers() {
 
 // findProposer returns the member whose proposal counts in a round. turn counts the rounds with proposals, from 0.
 func (s *simulation) findProposer(stage ceremony.Stage, turn int) int {
-	order, round := ceremony.ProposerOrder(s.ceremonyID, stage, s.memberCount), uint32(turn)
-	if s.hasLottery() {
-		round++
-	}
+	order, round := ceremony.ProposerOrder(s.ceremonyID, stage, s.memberCount), uint32(turn+s.countLeaderlessRounds())
 	if !s.isLotteryRound(round) {
 		return order[int(round)%len(order)]
 	}

@@ -13,8 +13,20 @@ func (c *committee) hasLottery() bool {
 	return c.announcement.ProtocolVersion >= chain.ProtocolVersion2
 }
 
+// countLeaderlessRounds also returns the first round with proposals.
+func (c *committee) countLeaderlessRounds() int {
+	switch {
+	case c.announcement.ProtocolVersion >= chain.ProtocolVersion3:
+		return 2
+	case c.hasLottery():
+		return 1
+	default:
+		return 0
+	}
+}
+
 func (c *committee) isLotteryRound(round uint32) bool {
-	return c.hasLottery() && round >= 1 && int(round) <= c.maxFaultyCount
+	return c.hasLottery() && int(round) >= c.countLeaderlessRounds() && int(round) <= c.maxFaultyCount
 }
 
 // hasFaultyDealingEntries reports whether the values of a stage list the dealings to disqualify instead of q items.

@@ -3,11 +3,13 @@
 package ceremonysim
 
 import (
+	"bytes"
 	"cmp"
 	"flag"
 	"fmt"
 	"maps"
 	"math"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -16,6 +18,7 @@ import (
 
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/require"
+	"github.com/tuvara-chain/tuvara/internal/seats"
 	"github.com/tuvara-chain/tuvara/test/sim"
 )
 
@@ -25,7 +28,9 @@ var (
 	workersFlag = flag.Int("sim.workers", 0, "workers per member, as at 150 members; 0 runs 1 and 16")
 	faultyFlag  = flag.String("sim.faulty", string(randomFaulty), "the faulty members of TestPlan in version 3: random, heaviest or lightest")
 	weightsFlag = flag.Uint("sim.weights", uint(skewedWeights), "weights of version 3 in TestPlan: 0 equal, 1 mild, 2 skewed, 3 three heavy members")
-	dealersFlag = flag.String("sim.dealers", string(chain.DealersAll), "dealers of version 3 in TestPlan")
+	dealersFlag = flag.String("sim.dealers", "", "dealers of version 3; by default TestSearch draws them, and the other tests use all")
+	stakesFlag  = flag.String("sim.stakes", "", "file of stakes from which version 3 draws 512 seats, in place of -sim.size and -sim.weights")
+	burnFlag    = flag.Duration("sim.burn", 0, "burn of TestPlan, TestSearch and TestCrashSweep; 0 is the default")
 	trialsFlag  = flag.Int("sim.trials", 64, "number of plans that TestSearch tries for each protocol version and worker count")
 )
 
@@ -115,7 +120,7 @@ func (s *search) drawTrial() trial {
 	drawn.seed = s.drawSeed()
 	if drawn.protocolVersion >= chain.ProtocolVersion3 {
 		drawn.weightProfile = weightProfile(s.random.Rand.IntN(int(weightProfileCount)))
-		drawn.dealers = drawElement(s.random, chain.DealersAll, chain.DealersThreshold)
+		drawn.dealers = cmp.Or(chain.Dealers(*dealersFlag), drawElement(s.random, chain.DealersAll, chain.DealersThreshold))
 		drawn.faultyOrder = drawElement(s.random, randomFaulty, heaviestFaulty, lightestFaulty)
 	}
 	density := drawElement(s.random, 0.1, 0.2, 0.4)
@@ -283,16 +288,39 @@ func runVersions(t *testing.T, versions []uint32, workerCounts []int, test func(
 	for _, version := range versions {
 		for _, workerCount := range workerCounts {
 			t.Run(fmt.Sprintf("version_%d/workers_%d", version, workerCount), func(t *testing.T) {
-				base := trial{protocolVersion: version, memberCount: *sizeFlag, workerCount: workerCount, plan: fixed}
+				base := trial{protocolVersion: version, memberCount: *sizeFlag, workerCount: workerCount, burn: *burnFlag, plan: fixed}
 				if version >= chain.ProtocolVersion3 {
 					base.weightProfile = weightProfile(*weightsFlag)
-					base.dealers = chain.Dealers(*dealersFlag)
+					base.dealers = cmp.Or(chain.Dealers(*dealersFlag), chain.DealersAll)
 					base.faultyOrder = faultyOrder(*faultyFlag)
+					base.seats = drawSeats(t, *stakesFlag)
+					base.memberCount = cmp.Or(len(base.seats), base.memberCount)
 				}
 				test(t, base)
 			})
 		}
 	}
+}
+
+// drawSeats returns the weights of the stakes that get a seat, or nothing without a path.
+func drawSeats(t *testing.T, path string) string {
+	const seatCount = 512
+	if path == "" {
+		return ""
+	}
+	text, err := os.ReadFile(path)
+	require.NoError(t, err)
+	stakes, err := seats.ReadStakes(bytes.NewReader(text))
+	require.NoError(t, err)
+	weights, err := chain.DrawSeats(stakes, chain.Hash{}, seatCount)
+	require.NoError(t, err)
+	var drawn []byte
+	for _, weight := range weights {
+		if weight > 0 {
+			drawn = append(drawn, byte(weight))
+		}
+	}
+	return string(drawn)
 }
 
 // reportResult fails the test if the run violated a check or left out a healthy dealer.

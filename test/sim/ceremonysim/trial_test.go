@@ -22,18 +22,21 @@ const (
 	sampleInterval = 50 * time.Millisecond
 )
 
-// trial is one replayable run of a plan, with the default burn and windows, in three regions.
+// trial is one replayable run of a plan, with the default windows, in three regions.
 type trial struct {
 	protocolVersion uint32
 	memberCount     int
 	// workerCount applies to a committee of fullSize. A smaller one gets fewer workers, so that its burns take as long.
 	workerCount int
-	plan        plan
-	seed        uint64
+	// burn is 0 for the default.
+	burn time.Duration
+	plan plan
+	seed uint64
 	// The remaining fields apply from version 3.
 	weightProfile weightProfile
 	dealers       chain.Dealers
 	faultyOrder   faultyOrder
+	seats         string
 }
 
 // faultyOrder says which members a plan makes faulty beyond its leading proposers.
@@ -54,6 +57,7 @@ type measurement struct {
 	excess time.Duration
 	// windowWait is the part of the excess in which a member waited for items, within the two windows.
 	windowWait time.Duration
+	// With threshold dealers, that includes the time in the dealing window for which its workers were idle.
 	// lateBurnTime is the part of the delay in which a member burned dealings that arrived late in the window.
 	lateBurnTime time.Duration
 	// omittedDealerCount counts healthy members, and omittedComplaintCount the qualified dealers that cheated one.
@@ -86,11 +90,17 @@ func (r trialResult) String() string {
 	if r.protocolVersion >= chain.ProtocolVersion3 {
 		text += fmt.Sprintf(" -sim.weights=%d -sim.dealers=%s -sim.faulty=%s", r.weightProfile, r.dealers, r.faultyOrder)
 	}
+	if r.burn != 0 {
+		text += fmt.Sprintf(" -sim.burn=%v", r.burn)
+	}
+	if r.seats != "" {
+		text += " -sim.stakes=FILE"
+	}
 	return text
 }
 
 func (t trial) scaleWorkerCount() int {
-	return max(1, (t.workerCount*t.memberCount+fullSize/2)/fullSize)
+	return max(1, (t.workerCount*min(t.memberCount, fullSize)+fullSize/2)/fullSize)
 }
 
 func runTrial(t trial) trialResult {
@@ -99,7 +109,11 @@ func runTrial(t trial) trialResult {
 		timing := defaultTiming
 		timing.leadTime = trialLeadTime
 		timing.workerCount = t.scaleWorkerCount()
-		spec := committeeSpec{protocolVersion: t.protocolVersion, memberCount: t.memberCount, timeout: fullTimeout, weightProfile: t.weightProfile, dealers: t.dealers}
+		timing.burn = cmp.Or(t.burn, timing.burn)
+		spec := committeeSpec{
+			protocolVersion: t.protocolVersion, memberCount: t.memberCount, timeout: fullTimeout,
+			weightProfile: t.weightProfile, dealers: t.dealers, seats: t.seats,
+		}
 		s := newTimedSimulation(seed, spec, timing, counters)
 		s.applyPlan(t.plan, t.faultyOrder)
 		result.measurement = s.measureRun()
@@ -154,6 +168,8 @@ type memberTimes struct {
 	dealingEnd, reportWait, timeToKey time.Duration
 	// remainingJobCount is the number of unverified dealings at dealingEnd.
 	remainingJobCount int
+	// windowIdleTime is the mean idle time of a worker within the dealing window, with threshold dealers.
+	windowIdleTime time.Duration
 }
 
 // sampleTimes runs until every honest, online member has its share, and checks G3.
@@ -183,6 +199,10 @@ func (t *memberTimes) addSample(n *node) {
 		t.timeToKey = elapsed
 	case n.isAwaitingDealings():
 		t.dealingEnd = elapsed
+		if n.hasThresholdDealers() && n.sumStatusWeights(func(member api.MemberProgress) bool { return member.Dealt }) >= n.announcement.Threshold {
+			idleCount := n.timing.workerCount - n.process.findParticipant(n.epoch).runningJobCount
+			t.windowIdleTime += sampleInterval * time.Duration(idleCount) / time.Duration(n.timing.workerCount)
+		}
 	case elapsed == t.dealingEnd+sampleInterval:
 		t.remainingJobCount = n.getMachine().RemainingJobCount()
 	case n.getMachine().Phase() == api.PhaseReporting && n.hasReportQuorum():
@@ -199,13 +219,16 @@ func (n *node) isAwaitingDealings() bool {
 
 // hasReportQuorum reports whether the complaint window can have begun. Until then a member waits for the others' burns.
 func (n *node) hasReportQuorum() bool {
-	weight := 0
+	return n.sumStatusWeights(func(member api.MemberProgress) bool { return member.Reported }) >= n.quorum
+}
+
+func (n *node) sumStatusWeights(isSelected func(api.MemberProgress) bool) (weight int) {
 	for index, member := range n.getMachine().Status().Members {
-		if member.Reported {
+		if isSelected(member) {
 			weight += n.weights[index+1]
 		}
 	}
-	return weight >= n.quorum
+	return weight
 }
 
 // computeFloor does not use the product's formula, so that it cannot inherit a mistake.
@@ -237,7 +260,7 @@ func (s *simulation) measureRun() measurement {
 		surplus := slices.DeleteFunc(slices.Clone(n.process.findParticipant(s.epoch).burnedDealings), s.ledger.isAgreed)
 		result.surplusBurnCount = max(result.surplusBurnCount, len(surplus))
 		dealingEnd := min(times[n].dealingEnd, s.timing.dealingWindow)
-		dealingWaits = append(dealingWaits, max(0, dealingEnd-floor))
+		dealingWaits = append(dealingWaits, max(dealingEnd-floor, min(times[n].windowIdleTime, s.timing.dealingWindow)))
 		burnEnd := dealingEnd + time.Duration(times[n].remainingJobCount)*n.burn/time.Duration(s.timing.workerCount)
 		burnWaits = append(burnWaits, burnEnd-floor)
 		reportWaits = append(reportWaits, min(times[n].reportWait, s.timing.complaintWindow))
@@ -252,8 +275,8 @@ func (s *simulation) measureRun() measurement {
 
 func (s *simulation) countFailedLotteries() (count int) {
 	for stage, lastRound := range s.ledger.prevoteRounds {
-		for round := uint32(1); round < lastRound && s.isLotteryRound(round); round++ {
-			if s.getNode(s.findProposer(stage, int(round)-1)).isHonest() {
+		for round := uint32(s.countLeaderlessRounds()); round < lastRound && s.isLotteryRound(round); round++ {
+			if s.getNode(s.findProposer(stage, int(round)-s.countLeaderlessRounds())).isHonest() {
 				count++
 			}
 		}
@@ -263,9 +286,9 @@ func (s *simulation) countFailedLotteries() (count int) {
 
 // findFirstHonestWin returns the first lottery round of a stage in which an honest member has the lowest rank, or 2f+1.
 func (s *simulation) findFirstHonestWin(stage ceremony.Stage) int {
-	for turn := range s.maxFaultyCount {
-		if s.getNode(s.findProposer(stage, turn)).isHonest() {
-			return turn + 1
+	for round := s.countLeaderlessRounds(); round <= s.maxFaultyCount; round++ {
+		if s.getNode(s.findProposer(stage, round-s.countLeaderlessRounds())).isHonest() {
+			return round
 		}
 	}
 	return 2*s.maxFaultyCount + 1
