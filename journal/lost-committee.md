@@ -37,7 +37,8 @@ The blocks move only when that key exists, so an outage that ends sooner changes
 ## Checks
 
 `TestAttackerChoosesNoMemberAndNoKnownValue` tries every sequence of eight kinds of step on the real code, from four stages of a handover. Its checker keeps its own record of stakes, rounds and releases.
-All 56,753 branches up to depth 5 pass, with 5,485 replacements; CI runs depth 4.
+All 56,753 branches up to depth 5 pass, with 5,485 replacements; CI runs depth 4. `TestAttackerChoosesNoSeatAndNoKnownValue` repeats it with
+the 13 weighted seats of version 3: all 8,010 branches up to depth 4 pass, with 794 replacements.
 
 Seven seeded bugs each fail it at depth 3: a replacement from current stakes; stakes read after the seed; a seed that depends on the height; votes of a quarter; reuse of released rounds; no
 retry after a halt; a leave that is complete at once. The random simulation finds all but the votes of a quarter.
