@@ -35,3 +35,26 @@ live heap per end:
 
 That is 31 MB of live heap at 1,000 members. CPU time did not change beyond the noise: 0.8 to 1.2 ms per connection against
 0.9 to 1.3.
+
+## At 1,000 members
+
+`perf record` of `bench/member -members 1000`, over a first epoch and a handover, with 1,332 connections. Milliseconds of about 6,000, in three runs side by side:
+
+| | Sending | Receiving | Handshakes | Stacks | Scheduler |
+|---|---|---|---|---|---|
+| A goroutine for each write | 349, 342, 320 | 525, 508, 436 | 592, 614, 520 | 240, 249, 219 | 260, 261, 250 |
+| **Two shared writers** | 296, 322, 277 | 413, 475, 433 | 575, 664, 509 | 221, 250, 198 | 244, 242, 245 |
+
+I expected more from the shared writers than these 40 ms. 70% of what remains of sending is the kernel. They stay for their order: a broadcast no longer puts 1,000 goroutines
+into the run queue, and control frames have a writer of their own.
+
+A bulk frame now begins only while the kernel holds under 16 KiB unsent. On loopback with a receiver that does not read, a control frame followed all 1,024 KiB of the queued bulk frames,
+and now follows at most the receiver's window and one frame. `TCP_NOTSENT_LOWAT` is set only for that wait, because within a dealing it would only add wakeups.
+
+| Further change | `BenchmarkConnection`, both ends | Kept |
+|---|---|---|
+| No read crosses the end of a TLS record, so the input buffer never doubles | 12.3 kB per end instead of 16.0; 852, 853, 873 µs against 818, 854, 869 | Yes: 5 MB at 1,332 connections |
+| P-256 instead of X25519, for its assembly | 753, 701, 738, 762 µs against 800, 806, 735, 784 | No: 30 ms per handover, in the lead time |
+
+Not built, by the profile's figures: reading ahead 32 KiB, which saves under 20 ms per epoch; readers without a goroutine, which need a second poller for 9 kB of stack each; and
+an own TLS record layer. That would free about 10 kB per connection, but would replace the most reviewed code of the transport.

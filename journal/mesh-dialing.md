@@ -181,3 +181,26 @@ A model that wrote none of the code [read it](gossip-standby.md#review-before-th
 
 A model that wrote neither read them, and found no way for malicious members to break G8. It found the [faked heals](#faked-heals), and one effect
 that was left alone: members that answer slowly can be the last dial samples, and so raise the fallback delay to at most 28 s. Its cap was 60 s.
+
+## A restart at full size
+
+The reports at 512 and 1,000 members seemed to show a slow mesh after a kill, but that column was the mesh before the fault. The report now has both. The limits themselves had three faults:
+
+- **The burst was 1,000 dials,** and a member of a handover at 1,000 has 1,332 peers. After the power loss the busiest member stood at exactly 1,000 dials, and the rest come at 32 per second.
+  The burst now grows with the peers.
+- **A node accepted 512 handshakes per second,** because a successful one also kept its slot for a second. A validator's budget already limits those, so it now frees the slot.
+- **96 concurrent dials** made a slow member's queue outlast its peers' fallback delay, so their dials crossed.
+
+`BenchmarkFullSize` in `meshsim` adds CPU time to the handshakes. 1,000 members, one seed; handshakes per pair, and the time to the mesh:
+
+| Concurrent dials | Cold start | Restart over 1 s |
+|---|---|---|
+| 96 | 1.12, 3.8 s | 1.07, 3.4 s |
+| 192 | 1.09, 3.9 s | 1.01, 3.0 s |
+| 288 | 1.01, 3.2 s | 1.02, 4.0 s |
+
+The limit is now 256. The further 0.3 to 0.4 dials per pair of a restart are refused by hosts whose node has not started, and cost no handshake. A rule that postpones the fallback while inbound
+connections arrive could save only the last 1 to 9%, so I did not add it.
+
+The `link` row of the budgets showed 5 to 7 s per member, but that is the estimate of 5 ms per connection, spread over all peers' allowances, and nobody waited. A handshake costs 0.4 ms.
+The shared reserve was too small only above 1,000 members with the largest weight, where one peer's whole transcript costs 6.3 s. It now has 4 ms per mesh peer.
