@@ -164,6 +164,7 @@ func New(config Config, records []Record) (*Ceremony, error) {
 	}
 	c.admission = newAdmission(c.dealings, c.reports, verifySignature, c.acceptMessage)
 	c.bodies = c.newExchange()
+	c.transcript.isRemainderObtainable = func(dealer int) bool { return c.bodies.CountSources(dealer) > 0 }
 	c.admission.wantDealing = func(holder int, hash chain.Hash) { c.bodies.WantHashes(holder, []chain.Hash{hash}) }
 	c.sync = c.newSyncer()
 	c.guard = &signingGuard{

@@ -136,11 +136,11 @@ func (t *transcript) addPart(dealing *Message) {
 	t.partAuthors[dealing.Author] = true
 }
 
-// lacksKey reports whether a fetch by key is useful. A part is completed by a request for its dealer's remainder instead,
-// unless this member holds another whole dealing of that dealer, and so makes no such request.
+// lacksKey reports whether a fetch by key is useful. That would repeat a part's header, so it waits while a request for the
+// dealer's remainder can succeed.
 func (t *transcript) lacksKey(key chain.Hash) bool {
 	if held := t.byKey[key]; held != nil && !t.isWhole(held) {
-		return t.hasMessage(KindDealing, held.Author)
+		return !t.isRemainderObtainable(held.Author)
 	}
 	return t.findByKey(key) == nil
 }

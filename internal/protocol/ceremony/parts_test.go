@@ -11,6 +11,7 @@ import (
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/dkg/dkgtest"
 	"github.com/tuvara-chain/tuvara/internal/require"
+	"github.com/tuvara-chain/tuvara/internal/wire"
 	"github.com/tuvara-chain/tuvara/verifier"
 )
 
@@ -204,6 +205,11 @@ func TestPartIsNoConflictUntilItIsWhole(t *testing.T) {
 		f.deliverCut(dealings[index], FormPart)
 	}
 	first, second := dealings[0], dealings[1]
+	if !f.admission.isMissing(first.Hash) {
+		t.Fatal("no peer offers the remainder, but the dealing is not fetched by its hash")
+	}
+	status := &wire.CeremonyFrame_DealingStatus{DealingStatus: &wire.DealingStatus{HeldDealers: []byte{1 << 1}}}
+	f.deliverFrame(3, &wire.CeremonyFrame{CeremonyId: f.id[:], Payload: status})
 	if f.admission.isMissing(first.Hash) || f.transcript.byKey[second.Hash] != nil || f.dealings.items.hasItem(2) {
 		t.Fatal("the first part is missing or an item, or the second is admitted")
 	}

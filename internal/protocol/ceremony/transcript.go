@@ -51,7 +51,8 @@ type transcript struct {
 	// byGroup is sorted by compareMessages.
 	byGroup map[messageGroup][]*Message
 	// partAuthors holds the dealers of which this member has admitted a part. Until it is whole, only byKey has it.
-	partAuthors map[int]bool
+	partAuthors           map[int]bool
+	isRemainderObtainable func(dealer int) bool
 	// voteWeights holds the weight of byTopic for the kinds without a body, of which an author has one message per topic.
 	voteWeights map[topic]committee.Weight
 	// proofs maps the hash of a faulty dealing to one valid complaint against it.

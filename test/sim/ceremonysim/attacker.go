@@ -27,8 +27,11 @@ var strategyGroups = [][]strategy{
 	{withheldFetchReplies, falseInventories, falseSummaries, falseHeldPrevotes}, {withheldProposalItems}, {dependentMessages}, lastingFloods, {lyingClock}, falseSources,
 }
 
-// version3Groups need weights or threshold dealers to differ from the others.
-var version3Groups = [][]strategy{{cancellingErrors}, {silentDealer, lateDealer}, {unaskedDealing, lightProposer}, {mismatchedBody, partsOnlyDealer}}
+// version3Groups need weights, threshold dealers or parts to differ from the others.
+var version3Groups = [][]strategy{
+	{cancellingErrors}, {silentDealer, lateDealer}, {unaskedDealing, lightProposer}, {mismatchedBody, wrongCuts},
+	{partsOnlyDealer, partsOnlyCheater, decoyPart},
+}
 
 var strategies = slices.Concat(slices.Concat(strategyGroups, version3Groups)...)
 

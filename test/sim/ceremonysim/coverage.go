@@ -16,6 +16,7 @@ const (
 	pathBudgetExhausted      = "path/budget_exhausted"
 	pathCatchUp              = "path/catch_up"
 	pathDisqualification     = "path/disqualification"
+	pathKeyFromParts         = "path/key_from_parts"
 	pathLockChange           = "path/lock_change"
 	pathMissingLinks         = "fault/permanently_missing_links"
 	pathNoCertificate        = "path/no_certificate"
@@ -40,7 +41,7 @@ func ListPaths() []string {
 	paths := []string{
 		pathAbort, pathAbsentMemberSucceeds, pathCatchUp, pathDisqualification, pathLockChange, pathNoCertificate,
 		pathRecovery, pathRetiredRecovery, pathRoundChange, pathStandby, pathSuccessAfterDeadline, pathUnsyncedDataLost,
-		pathMissingLinks, pathBudgetExhausted, pathNonVoter, pathWorkerContention, pathSubstitute,
+		pathMissingLinks, pathBudgetExhausted, pathNonVoter, pathWorkerContention, pathSubstitute, pathKeyFromParts,
 	}
 	for _, kind := range []string{"invalid_dealing", "false_complaint", "conflicting_signatures"} {
 		paths = append(paths, evidencePathPrefix+kind)
@@ -66,6 +67,9 @@ func (p *participant) markSuccessPaths(status ceremony.Status) {
 	}
 	if p.clock.Now().After(p.announcement.CeremonyDeadline) {
 		p.markReached(pathSuccessAfterDeadline)
+	}
+	if !p.partsEnd.IsZero() && p.countParts() > 0 {
+		p.markReached(pathKeyFromParts)
 	}
 	for _, id := range status.Qualified {
 		dealer := p.getNode(p.announcement.Position(id))

@@ -113,6 +113,7 @@ func (p *process) sendPacket(recipient int, outgoing packet) {
 	p.budgets.Charge(p.getMemberID(recipient), budget.EstimateFrameCost(size))
 	if p.hardware != nil {
 		p.countTraffic(outgoing, size)
+		p.addPartCost(outgoing.messages)
 		p.writeToStream(recipient, unreadPacket{packet: outgoing, sender: p, size: size})
 		return
 	}
@@ -207,6 +208,7 @@ func (p *process) readInbox(member int) {
 func (p *process) finishRead(read unreadPacket) {
 	member := read.sender.member
 	p.addCost(receivedFrameCost + time.Duration(read.size)*receivedByteCost)
+	p.addPartCost(read.messages)
 	p.receivedByteCount += read.size
 	if stream := read.sender.connections[p.member].stream; stream != nil {
 		stream.Transmit()
@@ -225,6 +227,7 @@ func (p *participant) handlePacket(sender *node, incoming packet) {
 	if p.isHonest() && !sender.isHonest() {
 		p.markForgedPaths(incoming)
 	}
+	incoming = p.cutToParts(incoming)
 	invalidCount := p.runtime.CountInvalidFrames()
 	p.runner.HandleFrame(p.getMemberID(sender.member), incoming.frame)
 	p.replaceBodies(incoming.messages)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
 	"github.com/tuvara-chain/tuvara/internal/system/store"
 	"github.com/tuvara-chain/tuvara/test/sim"
 )
@@ -35,6 +36,8 @@ const (
 	// Version 3 checks in batches. These are the means of a batch without vector instructions.
 	batchedCheckCost              = 450 * time.Microsecond
 	batchedCheckCostPerCommitment = 2500 * time.Nanosecond
+	// A part's header is packed by its sender, and unpacked by its receiver.
+	partCostPerCommitment = 700 * time.Nanosecond
 )
 
 // minComputeTime saves events: a process runs further actions at once until their cost reaches it.
@@ -60,6 +63,14 @@ func (p *process) addCommitCost(records []store.Record) {
 	p.addCost(commitCost)
 	for _, record := range records {
 		p.addCost(time.Duration(len(record.Value)) * committedByteCost)
+	}
+}
+
+func (p *process) addPartCost(messages []*ceremony.Message) {
+	for _, message := range messages {
+		if message.Form == ceremony.FormPart {
+			p.addCost(time.Duration(p.announcement.Threshold) * partCostPerCommitment)
+		}
 	}
 }
 

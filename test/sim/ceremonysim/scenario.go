@@ -32,6 +32,7 @@ func RunSeed(seed uint64, protocolVersion uint32, memberCount int, counters sim.
 	s.planOverlappingEpochs()
 
 	unstableTime := s.DrawDuration(time.Second, maxUnstableTime)
+	s.planParts(unstableTime)
 	offline := s.planFaultyMembers(unstableTime)
 	// Other faults usually disturb a split before it has its effect, so half of the splits run alone.
 	if !s.planSplit() || s.DrawBool(0.5) {

@@ -40,7 +40,9 @@ func TestSplitOfRoundZeroIsHealedWithoutProposer(t *testing.T) {
 		members := s.drawMembers(s.memberCount)
 		stopped, dealer := members[:s.faultLimit], members[0]
 		var firstPrevoteAt, firstReportAt time.Time
-		s.dropRules = append(s.dropRules, func(_ int, message *ceremony.Message) bool { return message.Author == dealer && firstPrevoteAt.IsZero() })
+		s.dropRules = append(s.dropRules, func(_ int, message *ceremony.Message) bool {
+			return message.Author == dealer && firstPrevoteAt.IsZero()
+		})
 		s.At(ceremonyStart.Add(100*time.Millisecond), func() {
 			for _, member := range stopped {
 				s.getNode(member).isOffline = true
