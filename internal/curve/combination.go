@@ -6,6 +6,7 @@ import (
 	"math/bits"
 	"math/rand/v2"
 	"slices"
+	"sync"
 
 	bls "github.com/consensys/gnark-crypto/ecc/bls12-381"
 	"github.com/consensys/gnark-crypto/ecc/bls12-381/fr"
@@ -20,6 +21,21 @@ const (
 	// maxBucketSize limits a Combination's buckets, in bytes of the form that this processor uses.
 	maxBucketSize = 12 << 20
 )
+
+// bucketPool holds *[]Polynomial. The batches of a ceremony follow each other, and would otherwise leave their buckets as garbage.
+var bucketPool = sync.Pool{New: func() any { return new([]Polynomial) }}
+
+// takeBuckets returns count zero polynomials with length coefficients.
+func takeBuckets(count, length int) []Polynomial {
+	buckets, _ := bucketPool.Get().(*[]Polynomial)
+	if len(*buckets) > 0 && (*buckets)[0].length != length {
+		*buckets = nil
+	}
+	for index := range *buckets {
+		(*buckets)[index].form = zeroForm
+	}
+	return append(*buckets, slices.Repeat([]Polynomial{{length: length}}, max(0, count-len(*buckets)))...)
+}
 
 // newSecretRandom returns a cryptographically strong generator with a fresh seed.
 func newSecretRandom() *rand.Rand {
@@ -68,7 +84,7 @@ func NewCombination(polynomialCount, length int) *Combination {
 			lowestCost, c.windowCount, c.bucketCount = cost, windowCount, bucketCount
 		}
 	}
-	c.buckets = slices.Repeat([]Polynomial{{length: length}}, c.windowCount*c.bucketCount)
+	c.buckets = takeBuckets(c.windowCount*c.bucketCount, length)
 	c.images = slices.Repeat([]Polynomial{{length: length}}, automorphismCount)
 	return c
 }
@@ -111,7 +127,8 @@ func (c *Combination) Add(polynomial *Polynomial) (weight fr.Element) {
 	return weight
 }
 
-// ComputeSums returns the combined polynomial, and the exact sum of the polynomials without their weights.
+// ComputeSums returns the combined polynomial, and the exact sum of the polynomials without their weights. It ends the
+// use of the Combination.
 func (c *Combination) ComputeSums() (weighted []bls.G1Affine, plain *Polynomial) {
 	sum, runningSum := NewPolynomial(c.images[0].length), NewPolynomial(c.images[0].length)
 	// Each bucket enters its window's sum once per running sum that contains it, which is magnitude times.
@@ -128,5 +145,8 @@ func (c *Combination) ComputeSums() (weighted []bls.G1Affine, plain *Polynomial)
 			plain = runningSum.Clone()
 		}
 	}
+	buckets := c.buckets
+	c.buckets = nil
+	bucketPool.Put(&buckets)
 	return sum.ListPoints(), plain
 }
