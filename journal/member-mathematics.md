@@ -54,8 +54,6 @@ I had no AMD processor to measure it on.
 A tree over 1,000 ciphertexts takes 59 µs, and a plain hash 22. Leaves of 16 take 45, and leaves of 32 take 32, but they add 2% and 6% to each [part](parts.md) at 512 members.
 That is 0.04 to 0.11 s for the slowest members, against 0.01 s of everyone's CPU time, so leaves still have 8.
 
-WHOLE
-
 ## Not built
 
 | Option | At most, at 1,000 | Why not |
