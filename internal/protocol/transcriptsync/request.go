@@ -195,10 +195,11 @@ func (s *Syncer) buildFetchRequest(request *request) *wire.FetchRequest {
 // and dropped the earlier ones.
 func (s *Syncer) renewRequest(p *peer) {
 	if own := p.request; own != nil && own.keys == nil && own.retryCount > 0 && !own.isRenewed {
-		own.retryAt = s.now
-		own.retryCount = 0
+		own.retryAt = s.now + 2*s.computeTimeout()
+		own.retryCount = 1
 		own.isRenewed = true
 		s.armCheck(own)
+		s.sendRequest(p)
 	}
 }
 
@@ -231,6 +232,14 @@ func (s *Syncer) checkRequest(p *peer) {
 	default:
 		request.retryCount++
 		request.retryAt = s.now + timing.ComputeBackoff(s.computeTimeout(), math.MaxInt64, request.retryCount)
+		s.repeatRequest(p)
+	}
+}
+
+// repeatRequest skips a retry without credit, except the last. If many replies are overdue, they are late and not lost.
+func (s *Syncer) repeatRequest(p *peer) {
+	if s.retryCredit > 0 || p.request.retryCount == maxRetryCount {
+		s.retryCredit = max(0, s.retryCredit-1)
 		s.sendRequest(p)
 	}
 }

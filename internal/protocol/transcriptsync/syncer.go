@@ -25,13 +25,13 @@ import (
 )
 
 const (
-	// Queued passes start on credit, of which a member gets backgroundCredit in each creditInterval, up to creditBurst.
-	// So one new connection gets its pass at once, and a thousand cost a few passes a second.
+	// Queued passes and retries each take credit, of which a member gets backgroundCredit in each creditInterval, up to creditBurst.
+	// So one new connection gets its pass at once, and a thousand cost a few requests a second, however late the replies are.
 	creditInterval   = 500 * time.Millisecond
 	backgroundCredit = 2
 	creditBurst      = 8
-	// While the member needs more synced peers, it gets creditBurst in each interval, and each finished pass starts another,
-	// or two below passWindow outstanding requests. So it fetches from the first few, and only compares digests with the rest.
+	// While the member needs more synced peers, each finished pass starts another, or two below passWindow outstanding
+	// requests. So it fetches from the first few peers, and only compares digests with the rest.
 	passWindow = 64
 	// minPassInterval limits the passes that a peer can cause by reconnecting or by its requests.
 	minPassInterval = time.Second
@@ -92,8 +92,8 @@ type Syncer struct {
 	// nextCheck is no later than the first deadline of an outstanding request.
 	nextCheck timing.Deadline
 
-	credit       int
-	nextCreditAt time.Duration
+	passCredit, retryCredit int
+	nextCreditAt            time.Duration
 
 	rate                                       Rate
 	orderIndex, selectionCount                 int
@@ -119,12 +119,13 @@ type peer struct {
 // New returns a Syncer without connections.
 func New(config Config) *Syncer {
 	s := &Syncer{
-		config:    config,
-		inventory: newInventory(config),
-		peers:     make([]peer, len(config.PeerOrder)+1),
-		synced:    config.Committee.NewSet(),
-		claims:    map[key]bool{},
-		credit:    creditBurst,
+		config:      config,
+		inventory:   newInventory(config),
+		peers:       make([]peer, len(config.PeerOrder)+1),
+		synced:      config.Committee.NewSet(),
+		claims:      map[key]bool{},
+		passCredit:  creditBurst,
+		retryCredit: creditBurst,
 	}
 	for member := range s.peers {
 		s.peers[member].member = member
@@ -195,7 +196,7 @@ func (s *Syncer) FetchFrom(member int, hashes []chain.Hash) {
 // Restart discounts all passes so far, also the running ones, and queues one with each connected member.
 func (s *Syncer) Restart() {
 	s.synced = s.config.Committee.NewSet()
-	s.credit = creditBurst
+	s.passCredit = creditBurst
 	for _, member := range s.config.PeerOrder {
 		s.resetPeer(&s.peers[member])
 		s.peers[member].nextPassAt = 0
@@ -254,13 +255,13 @@ func (s *Syncer) Advance(rate Rate) {
 		s.lastPeriodAt = s.now
 		s.backoffStart = s.now
 	}
+	s.addCredit()
 	if s.nextCheck.IsDue(s.now) {
 		s.checkRequests()
 	}
 	if rate.PeerCount > 0 && s.now >= s.computePeriodEnd() {
 		s.startPeriodicPasses()
 	}
-	s.addCredit()
 	for s.startQueuedPasses(); s.hasWork; s.startQueuedPasses() {
 		s.sendRequests()
 	}
@@ -315,10 +316,11 @@ func (s *Syncer) addCredit() {
 		return
 	}
 	intervalCount := 1 + int(min((s.now-s.nextCreditAt)/creditInterval, creditBurst))
-	s.credit = min(creditBurst, s.credit+intervalCount*backgroundCredit)
-	if s.needsMorePeers() {
-		s.credit = creditBurst
+	s.retryCredit = min(creditBurst, s.retryCredit+intervalCount*backgroundCredit)
+	if s.passCredit < creditBurst || !s.needsMorePeers() {
+		s.passCredit = min(creditBurst, s.passCredit+intervalCount*backgroundCredit)
 	}
+	s.passCredit = min(s.passCredit, passWindow)
 	s.nextCreditAt = s.now + creditInterval
 }
 
@@ -330,7 +332,7 @@ func (s *Syncer) startQueuedPasses() {
 		}
 		return !p.isUrgent
 	})
-	for index := 0; index < len(s.queued) && s.credit > 0; {
+	for index := 0; index < len(s.queued) && s.passCredit > 0; {
 		p := s.queued[index]
 		if s.isPassPremature(p) {
 			index++
@@ -339,7 +341,7 @@ func (s *Syncer) startQueuedPasses() {
 		p.isQueued = false
 		s.queued = slices.Delete(s.queued, index, index+1)
 		if p.isConnected && p.pass == nil {
-			s.credit--
+			s.passCredit--
 			s.startPass(p)
 		}
 	}
@@ -364,9 +366,9 @@ func (s *Syncer) finishPass(p *peer) {
 	if !s.needsMorePeers() {
 		return
 	}
-	s.credit++
+	s.passCredit++
 	if s.requestCount < passWindow {
-		s.credit++
+		s.passCredit++
 	}
 }
 

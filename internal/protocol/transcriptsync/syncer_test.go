@@ -177,3 +177,13 @@ func TestProgressPostponesPeriodicPassesByAtMostOneInterval(t *testing.T) {
 		t.Errorf("period count is %d after 10 intervals, expected 5", count)
 	}
 }
+
+func TestLateRepliesDoNotMultiplyRequests(t *testing.T) {
+	const memberCount, intervalCount = 150, 40
+	m := newTestMember(t, memberCount, nil)
+	m.Restart()
+	m.runUntil(intervalCount*creditInterval, Rate{})
+	if limit := 2 * (creditBurst + intervalCount*backgroundCredit); len(m.sent) > limit {
+		t.Errorf("sent %d requests in %v without a reply, expected at most %d", len(m.sent), m.now, limit)
+	}
+}
