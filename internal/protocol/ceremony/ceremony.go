@@ -123,6 +123,7 @@ type Ceremony struct {
 	guard             *signingGuard
 	publisher         *publisher
 	relays            *relayTable
+	quorums           *quorumFetcher
 	peers             *peerTable
 	transcript        *transcript
 	admission         *admission
@@ -151,6 +152,7 @@ func New(config Config, records []Record) (*Ceremony, error) {
 	c := &Ceremony{parameters: parameters, config: config, outbox: outbox{ceremonyID: parameters.id}}
 	c.transcript = newTranscript(parameters)
 	c.peers = newPeerTable(parameters, config, &c.clock, &c.outbox)
+	c.quorums = &quorumFetcher{parameters: parameters, transcript: c.transcript, peers: c.peers}
 	c.relays = newRelayTable(c.peers, &c.outbox)
 	c.verification = newVerification(parameters, config)
 	c.availability = newAvailability(parameters, func(dealer int) int { return c.bodies.CountSources(dealer) })
@@ -281,6 +283,7 @@ func (c *Ceremony) computeWakeTime() timing.Deadline {
 	if c.isParticipant() {
 		c.sync.AddDeadlines(&wake)
 		c.relays.addDeadlines(&wake)
+		c.quorums.addDeadlines(&wake)
 		c.bodies.AddDeadlines(&wake)
 		c.dealings.addDeadlines(&wake)
 		c.reports.addDeadlines(&wake)
@@ -350,6 +353,7 @@ func (c *Ceremony) insert(message *Message) {
 		c.reports.collectHeldItems()
 	}
 	c.invalidateSyncGroups(message)
+	c.quorums.observeMessage(message)
 }
 
 // adoptCertificate keeps the first certificate of each outcome. Its signatures join the transcript, which relays them

@@ -165,6 +165,7 @@ func (c *Ceremony) advanceSync() {
 	rate := c.selectSyncRate()
 	c.sync.Advance(rate)
 	if rate != noSync && !c.guard.isCatchingUp() {
+		c.quorums.sendRequests(c.sync)
 		c.dealings.fetcher.sendRequests(c.dealings, fetchChannels{c.sync, c.bodies})
 		c.reports.fetcher.sendRequests(c.reports, fetchChannels{c.sync, c.bodies})
 	}

@@ -11,7 +11,7 @@
 //     and ends, whatever the transcript admits. So a limit can delay a repair, but never prevents it.
 //   - At most one request per peer is outstanding, and its retries back off. A message is fetched from one peer at a
 //     time, so the work does not grow when replies are slow.
-//   - The memory per peer is one summary or page, and each hash of FetchFrom once.
+//   - The memory per peer is one summary or page, and each key of FetchFrom and FetchAuthorsFrom once.
 package transcriptsync
 
 import (
@@ -110,7 +110,7 @@ type peer struct {
 	nextPassAt                  time.Duration
 	pass                        *pass
 	request                     *request
-	// required holds the keys to fetch from this peer even if another one was asked for them.
+	// required holds the keys to fetch from this peer even if another one was asked for them. Those by hash come first.
 	required []key
 	// totalFetchTime is how long fetches from this peer have held their claims. Peers with less are asked first.
 	totalFetchTime time.Duration
@@ -176,7 +176,24 @@ func (s *Syncer) QueueUrgentPass(member int) {
 
 // FetchFrom requests messages from a connected member that is known to hold them, whoever else was asked for them.
 func (s *Syncer) FetchFrom(member int, hashes []chain.Hash) {
-	p := &s.peers[member]
+	keys := make([]key, len(hashes))
+	for index, hash := range hashes {
+		keys[index] = key{hash: hash}
+	}
+	s.requireKeys(&s.peers[member], keys)
+}
+
+// FetchAuthorsFrom requests the messages of some authors from a connected member in one round trip, whoever else was asked
+// for them. The member may hold none, and one of 32be1b4 sends none.
+func (s *Syncer) FetchAuthorsFrom(member int, subgroup Subgroup, authors []int) {
+	keys := make([]key, len(authors))
+	for index, author := range authors {
+		keys[index] = key{subgroup: subgroup, author: author}
+	}
+	s.requireKeys(&s.peers[member], keys)
+}
+
+func (s *Syncer) requireKeys(p *peer, keys []key) {
 	if !p.isConnected {
 		return
 	}
@@ -184,11 +201,10 @@ func (s *Syncer) FetchFrom(member int, hashes []chain.Hash) {
 	for _, required := range p.required {
 		isRequired[required] = true
 	}
-	for _, hash := range hashes {
-		if !isRequired[key{hash: hash}] {
-			p.required = append(p.required, key{hash: hash})
-		}
-	}
+	keys = slices.DeleteFunc(keys, func(added key) bool { return isRequired[added] })
+	hashCount := countHashKeys(keys)
+	p.required = slices.Insert(p.required, countHashKeys(p.required), keys[:hashCount]...)
+	p.required = append(p.required, keys[hashCount:]...)
 	s.markReady(p)
 	s.sendRequests()
 }

@@ -39,7 +39,8 @@ var loadScenarios = map[string]loadScenario{
 	"shared_links":         combineScenarios(useSeparateMachines, shareThinLinks),
 	"shared_links_stop":    combineScenarios(useSeparateMachines, shareThinLinks, stopThird),
 	"shared_links_restart": combineScenarios(useSeparateMachines, shareThinLinks, cutPower),
-	"packet_loss":          combineScenarios(useSeparateMachines, func(s *simulation) { s.network.Conditions.LossRate = 0.01 }),
+	"packet_loss":          combineScenarios(useSeparateMachines, losePackets),
+	"packet_loss_stop":     combineScenarios(useSeparateMachines, losePackets, stopThird),
 	"regions":              useSeparateMachines,
 	"power_loss":           combineScenarios(useSeparateMachines, cutPower),
 	"closed_ports":         closePorts,
@@ -93,6 +94,8 @@ func shareThinLinks(s *simulation) {
 		}
 	}
 }
+
+func losePackets(s *simulation) { s.network.Conditions.LossRate = 0.01 }
 
 // closePorts leaves a tenth of the members an inbound port, so the others have no links to each other.
 func closePorts(s *simulation) {
