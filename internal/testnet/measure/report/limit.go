@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/curve"
 	"github.com/tuvara-chain/tuvara/internal/dkg/layout"
 	"github.com/tuvara-chain/tuvara/internal/testnet/measure/record"
 )
@@ -36,6 +38,10 @@ func (c *ceremony) computeLimit() Limit {
 	memberCount := c.run.header.Plan.CommitteeSize
 	quorumSize := cmp.Or(results[0].QuorumSize, memberCount-(memberCount-1)/3)
 	dealingSize := c.computeDealingSize(results[0])
+	if c.run.header.Plan.ProtocolVersion >= chain.ProtocolVersion3 {
+		// A member's key needs only the packed commitments and its own share.
+		dealingSize = layout.DealingSize(0, 1) + curve.GetPackedSize(threshold)
+	}
 	var limit Limit
 	c.limitCPU(&limit, dealerCount, threshold, dealingSize, quorumSize)
 	c.limitLink(&limit, dealerCount*dealingSize)
