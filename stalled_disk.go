@@ -3,6 +3,7 @@ package tuvara
 import (
 	"errors"
 	"sync"
+	"time"
 
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
@@ -14,8 +15,12 @@ import (
 // maxMonitoredViewCount exceeds the number of epochs that health and metrics read at one time.
 const maxMonitoredViewCount = 2 * health.MaxReportedEpochs
 
+// newViewTimeout is how long a reply waits for a newer view than the last.
+const newViewTimeout = 200 * time.Millisecond
+
 // monitoredViews lets health, status and metrics reply while the disk stalls. The view of an epoch without a loaded
-// ceremony, as on a non-member, is read from the disk.
+// ceremony, as on a non-member, is read from the disk. That of a loaded one waits for its running event, and computing a dealing
+// for 1,000 members takes a large part of a second.
 type monitoredViews struct {
 	guard store.StallGuard
 
@@ -25,20 +30,38 @@ type monitoredViews struct {
 
 // findView returns the last view if readView stalls, and nil if it fails.
 func (m *monitoredViews) findView(epoch uint64, readView func(uint64) (api.Epoch, error)) *api.Epoch {
-	view, err := store.CallGuarded(&m.guard, func() (api.Epoch, error) { return readView(epoch) })
+	timeout := store.StallTimeout
+	if m.getLastView(epoch) != nil {
+		timeout = newViewTimeout
+	}
+	view, err := store.CallWithin(&m.guard, timeout, func() (*api.Epoch, error) {
+		view, err := readView(epoch)
+		if err != nil {
+			return nil, err
+		}
+		// A view that comes too late still serves the next reply.
+		m.setLastView(epoch, &view)
+		return &view, nil
+	})
+	if errors.Is(err, store.ErrStalled) {
+		return m.getLastView(epoch)
+	}
+	return view
+}
+
+func (m *monitoredViews) getLastView(epoch uint64) *api.Epoch {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if errors.Is(err, store.ErrStalled) {
-		return m.lastByEpoch[epoch]
-	}
-	if err != nil {
-		return nil
-	}
+	return m.lastByEpoch[epoch]
+}
+
+func (m *monitoredViews) setLastView(epoch uint64, view *api.Epoch) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
 	if m.lastByEpoch == nil || len(m.lastByEpoch) > maxMonitoredViewCount {
 		m.lastByEpoch = map[uint64]*api.Epoch{}
 	}
-	m.lastByEpoch[epoch] = &view
-	return &view
+	m.lastByEpoch[epoch] = view
 }
 
 // guardedCertificates keeps a stalled disk from stopping the readers of gossip links, which also deliver records and rounds.

@@ -108,7 +108,7 @@ version is from 2023, and the gain does not justify a second implementation of a
 | `bench/member/point-formulas.patch`: a doubling and a mixed addition with half the field additions | Horner's rule 1.87 to 1.64, 1.86 to 1.63 and 1.99 to 1.75 ms, so about 3% at 1,000 | 37 lines of own curve formulas, for under 1% at 150. The first attempt had changed only the doubling. |
 | The same with a subtraction and a halving without branches | 1.60 to 1.32 and 1.79 to 1.50 ms | Own field arithmetic too |
 | Those formulas with signed binary digits, to delete the search for an addition chain | 1.99 to 2.04 ms | Slower |
-| `bench/member/shared-payload.patch`: decoding without two copies of each dealing | Those copies are 136 of 533 MB allocated. Collector and decoder went from 11.2 and 10.5% to 7.9 and 8.6% at 1,000 | 35 lines in the decoder of untrusted bytes, for a size that production does not use |
+| `shared-payload.patch`, [adopted later](dealings-in-memory.md): decoding without two copies of each dealing | Those copies are 136 of 533 MB allocated. Collector and decoder went from 11.2 and 10.5% to 7.9 and 8.6% at 1,000 | 35 lines in the decoder of untrusted bytes, for a size that production does not use |
 | P-256 instead of X25519 | 0 to 45 µs per handshake | Under 1% |
 | A timer slack of 1 ms, against the runtime's monitor thread | 20.6 and 20.5 CPU-seconds against 20.6 and 22.1, in a devnet of 24 | Within the noise. That thread has 11 to 16% where 20 to 33 nodes share a core, but under 2% on a member's own core. |
 

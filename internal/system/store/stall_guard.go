@@ -7,9 +7,9 @@ import (
 )
 
 const (
-	// A call is overdue after stallIntervalCount intervals. A pause of the process uses up only one of them.
-	stallInterval      = 100 * time.Millisecond
-	stallIntervalCount = 20
+	// StallTimeout is when a call is overdue. It passes in steps of stallInterval, of which a pause of the process uses up only one.
+	StallTimeout  = 2 * time.Second
+	stallInterval = 100 * time.Millisecond
 	// maxOverdueCount is the number of overdue calls at which no other one starts.
 	maxOverdueCount = 16
 )
@@ -23,11 +23,16 @@ type StallGuard struct{ overdueCount atomic.Int64 }
 
 // CallGuarded returns the result of call, or [ErrStalled] after two seconds. call then continues in the background,
 // and until it has returned, the guard's later calls get only stallInterval, or do not start. A nil guard always waits.
-func CallGuarded[Result any](guard *StallGuard, call func() (Result, error)) (none Result, _ error) {
+func CallGuarded[Result any](guard *StallGuard, call func() (Result, error)) (Result, error) {
+	return CallWithin(guard, StallTimeout, call)
+}
+
+// CallWithin is [CallGuarded] with another timeout, which is a multiple of stallInterval.
+func CallWithin[Result any](guard *StallGuard, timeout time.Duration, call func() (Result, error)) (none Result, _ error) {
 	if guard == nil {
 		return call()
 	}
-	intervalCount := stallIntervalCount
+	intervalCount := int(timeout / stallInterval)
 	if overdueCount := guard.overdueCount.Load(); overdueCount >= maxOverdueCount {
 		return none, ErrStalled
 	} else if overdueCount > 0 {
