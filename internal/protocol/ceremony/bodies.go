@@ -44,6 +44,7 @@ func (c *Ceremony) computeRequestCost(status *wire.DealingStatus) time.Duration 
 }
 
 func (c *Ceremony) advanceBodies() {
+	c.bodies.SetVoting(c.availability.supportedCount > 0 && c.Certificate() == nil)
 	// Late members get their shares from whole dealings, so this member completes its parts even after its own key.
 	output := c.bodies.Advance(c.selectSyncRate() != noSync || (c.bodies.HasParts() && !c.guard.isStandby))
 	for _, frame := range output.Frames {

@@ -81,8 +81,10 @@ func (c *Ceremony) selectNeed(group messageGroup) transcriptsync.Need {
 		// Beside an abort, a further confirmation can be evidence.
 		isUseless = c.outcome.success != nil && len(c.transcript.byGroup[messageGroup{kind: KindAbort}]) == 0
 	case KindDealing:
-		// The exchange moves each dealer's first dealing. But it pauses a source that has failed, for longer than a round.
-		isUseless = c.dealings.isComplete() || !c.dealings.items.isReady || c.bodies.CountObtainable() > 0
+		// The exchange moves each dealer's first dealing. But it pauses a source that has failed, for longer than a round, and
+		// repeats no offer that a peer has dropped.
+		areArriving := !c.dealings.items.isReady && c.clock.Monotonic < c.dealings.items.quietAt+failureTimeout
+		isUseless = c.dealings.isComplete() || areArriving || c.bodies.CountObtainable() > 0
 	case KindComplaint, KindReveal:
 		need = transcriptsync.NeedHashes
 	}

@@ -28,8 +28,22 @@ func (a *advertiser) sendGreetings() {
 		if p.isConnected {
 			a.queueStatus(p).IsGreeting = true
 		}
+		if a.heldCount > 0 {
+			// The peer's greeting crosses this one. After a restart, answers would take the CPU from the dealings.
+			p.nextGreetingAt = a.now + minGreetingInterval
+		}
 	}
 	a.ungreeted = nil
+}
+
+// answerGreeting allows for a peer that dropped this member's greeting, because it lacked the announcement then.
+func (a *advertiser) answerGreeting(p *peer) {
+	if a.now >= p.nextGreetingAt {
+		p.nextGreetingAt = a.now + minGreetingInterval
+		a.queueStatus(p)
+	} else if p.held == nil {
+		p.advertisedCount = 0
+	}
 }
 
 // sendOffers skips its turn while the upload is busy, so that the members with spare capacity get the requests.

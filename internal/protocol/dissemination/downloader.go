@@ -13,14 +13,18 @@ const (
 	// A failed request pauses its source for minBackoff, which doubles with each further unit of penalty.
 	minBackoff = 200 * time.Millisecond
 	maxBackoff = 30 * time.Second
-	// A request is late after lateDelay and twice the median latency.
-	lateDelay = 100 * time.Millisecond
+	// A request is late after lateDelay and twice the median latency. For a hedge, that term is at most maxHedgeLatency,
+	// because the latencies of a full window say little about the last requests.
+	lateDelay       = 100 * time.Millisecond
+	maxHedgeLatency = 400 * time.Millisecond
 	// The timeouts double each time that the duplicates use up their budget, up to maxTimeoutDoublingCount times.
 	maxTimeoutDoublingCount = 3
 	// A request by dealer takes at most the window divided by minRequestCount, which keeps bursts short.
 	minRequestCount = 8
 	// laggingDeliveryCount deliveries in a row must show that this member lags.
 	laggingDeliveryCount = 4
+	// maxRemainderPause exceeds the time from the last part to the certificate.
+	maxRemainderPause = 5 * time.Second
 )
 
 // downloader requests the missing dealings under one window. Each source has at most one request.
@@ -38,6 +42,7 @@ type downloader struct {
 	progressAt         time.Duration
 	// laggingCount is the number of deliveries in a row from sources that were far ahead.
 	laggingCount int
+	isVoting     bool
 	// admittedCount is the number of dealings that the current event has added.
 	admittedCount int
 }
@@ -46,7 +51,7 @@ func newDownloader(table *peerTable) downloader {
 	memberCount := len(table.PeerOrder)
 	missing := &missingTable{peerTable: table, dealings: make([]missingDealing, memberCount+1), excluded: newDealerSet(memberCount)}
 	return downloader{
-		missingTable: missing, window: newWindow(table.DealingSize, 1), candidates: candidateList{missingTable: missing},
+		missingTable: missing, window: newWindow(table.DealingSize), candidates: candidateList{missingTable: missing},
 		hashes: hashTable{attempts: map[chain.Hash]attempts{}},
 	}
 }
@@ -84,6 +89,10 @@ func (d *downloader) handleBatch(p *peer, batch Batch) {
 	switch {
 	case p.request != nil && p.request.id == batch.FetchID:
 		d.handleReply(p, batch)
+	case batch.FetchID >= firstRequestID:
+		size := min((batch.DealingCount-d.admittedCount)*d.DealingSize, p.abandonedSize)
+		p.abandonedSize -= size
+		d.duplicateSize += size
 	case batch.FetchID == 0 && batch.DealingCount > 0 && !p.hasPushed:
 		d.handlePush(p)
 	}
@@ -168,8 +177,20 @@ func (d *downloader) updatePhase(source *peer) {
 		d.laggingCount = 0
 	}
 	if d.laggingCount == laggingDeliveryCount {
-		d.phase = fetchingParts
+		d.setPhase(fetchingParts)
 	}
+}
+
+// setVoting pauses the remainders once, for at most maxRemainderPause after the last part. The votes may yet need whole dealings.
+func (d *downloader) setVoting(isVoting bool) {
+	if isVoting && !d.isVoting && d.phase == fetchingRemainders {
+		d.setPhase(fetchingParts)
+	}
+	d.isVoting = isVoting
+}
+
+func (d *downloader) isPausingRemainders() bool {
+	return d.isVoting && d.now < d.progressAt+maxRemainderPause
 }
 
 // releaseRequest returns a request's part of the window, and lets other sources be asked for its dealings.
@@ -198,7 +219,7 @@ func (d *downloader) startBackoff(p *peer, penalty int) {
 	d.setPenalty(p, p.penalty+penalty)
 	p.step = sourceBackingOff
 	p.lastSize = 0
-	p.retryAt = d.now + timing.ComputeBackoff(minBackoff+d.localLatency, maxBackoff, p.penalty-1)
+	p.retryAt = d.now + timing.ComputeBackoff(minBackoff+d.getExtraTime()/2, maxBackoff, p.penalty-1)
 	d.timer.ArmBy(p.retryAt)
 }
 
@@ -220,7 +241,7 @@ func (d *downloader) computeDeadline(p *peer) time.Duration {
 	if p.request.isAccepted {
 		expectedSize = p.request.size
 	}
-	timeout := d.window.computeTimeout(expectedSize) + 2*d.localLatency
+	timeout := d.window.computeTimeout(expectedSize) + d.localLatency + d.getExtraTime()
 	return p.request.sentAt + timeout<<min(d.countSpentBudgets(), maxTimeoutDoublingCount)
 }
 
@@ -230,10 +251,13 @@ func (d *downloader) checkWaitingSources() {
 		switch deadline := d.computeDeadline(p); {
 		case d.now < deadline:
 			d.timer.ArmBy(deadline)
-			if p.step == sourceRequested && !p.request.isHedged {
+			if p.step == sourceRequested {
 				d.checkLateness(p.request)
 			}
 		case p.step == sourceRequested:
+			if d.congestion.getExtraTime(d.now) > 0 {
+				d.window.resize(-p.request.size / 2)
+			}
 			d.releaseRequest(p.request, 1)
 			d.startBackoff(p, timeoutPenalty)
 		default:
@@ -242,15 +266,15 @@ func (d *downloader) checkWaitingSources() {
 	}
 }
 
-// checkLateness acts on a request that is late although this member's link is idle. It no longer holds the window, so silent
-// sources do not delay other dealings. For the last dealings it also permits a second source, because they delay the key.
+// checkLateness releases the window of a request that is late on an idle link, so silent sources do not delay other dealings. For
+// the last dealings it also permits a second source, because they delay the key.
 func (d *downloader) checkLateness(sent *request) {
 	d.timer.ArmBy(d.now + lateDelay)
-	if d.now < sent.sentAt+lateDelay+2*d.window.getMedianLatency()+d.localLatency || d.window.isCongested() {
-		return
+	delay, usualLatency := d.now-sent.sentAt-lateDelay, 2*d.window.getMedianLatency()
+	if delay >= usualLatency+d.getExtraTime() && !d.window.isCongested() {
+		d.releaseWindow(sent)
 	}
-	d.releaseWindow(sent)
-	if d.canHedge() {
+	if !sent.isHedged && sent.form != FormRemainder && d.canHedge() && delay >= min(usualLatency, maxHedgeLatency)+d.getExtraTime()/2 {
 		sent.isHedged = true
 		d.addAttempts(sent, attempts{lateCount: 1})
 	}
@@ -258,7 +282,7 @@ func (d *downloader) checkLateness(sent *request) {
 
 func (d *downloader) advance(isActive bool) {
 	if d.pushTimer.IsDue(d.now) {
-		d.expirePushes(d.window.isCongested())
+		d.expirePushes()
 	}
 	if d.timer.IsDue(d.now) {
 		d.checkWaitingSources()
@@ -266,9 +290,9 @@ func (d *downloader) advance(isActive bool) {
 	if isActive {
 		d.requestByDealer()
 	}
-	if isActive && d.phase != fetchingRemainders && d.partCount > 0 && d.window.hasRoom() {
+	if isActive && d.phase == fetchingParts && d.partCount > 0 && d.window.hasRoom() && !d.isPausingRemainders() {
 		// No source offers a further part.
-		d.startRemainders()
+		d.setPhase(fetchingRemainders)
 		d.requestByDealer()
 	}
 	d.requestByHash()
@@ -327,6 +351,9 @@ func (d *downloader) startRequest(p *peer, next *request) {
 	next.sentAt = d.now
 	next.size = (len(next.dealers) + len(next.hashes)) * d.getBodySize(next.form)
 	next.reservedSize = next.size
+	if p.request != nil {
+		p.abandonedSize += p.request.size
+	}
 	p.request = next
 	p.step = sourceRequested
 	d.waiting = append(d.waiting, p)
@@ -353,6 +380,9 @@ func (d *downloader) startRequest(p *peer, next *request) {
 func (d *downloader) addDeadlines(wake *timing.Deadline) {
 	if len(d.waiting) > 0 {
 		wake.Merge(d.timer)
+	}
+	if d.phase == fetchingParts && d.isVoting {
+		wake.ArmByNext(d.now, d.progressAt+maxRemainderPause)
 	}
 	if d.heldCount < len(d.PeerOrder) {
 		wake.Merge(d.pushTimer)

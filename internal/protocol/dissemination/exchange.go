@@ -7,7 +7,7 @@
 // Invariants:
 //   - A dealing that a connected honest peer holds is requested until it arrives, if it is its dealer's first or named by WantHashes.
 //   - A dealing is requested from one peer at a time, until requests time out. One budget bounds the duplicates.
-//   - A peer has at most one request and one upload in flight, and a connection is served a bounded number of dealings.
+//   - A peer has at most one request and one upload in flight, and a connection is served at a bounded rate.
 //   - An event costs no work for each member, unless it concerns that many dealings or frees a failed request.
 package dissemination
 
@@ -35,6 +35,8 @@ const (
 	firstRequestID = 1 << 63
 	// minGreetingInterval limits the answers to one peer's greetings.
 	minGreetingInterval = time.Second
+	// minSampleInterval keeps a flood of statuses from deciding the measured delay.
+	minSampleInterval = time.Second
 )
 
 // Form says which bytes of a dealing are transferred. The values are those of SignedMessage.body_form.
@@ -109,7 +111,7 @@ func New(config Config) *Exchange {
 		table.peers[member] = &peer{member: member}
 		table.orderIndexes[member] = index
 	}
-	return &Exchange{table: table, advertiser: advertiser{peerTable: table}, uploader: newUploader(table), downloader: newDownloader(table)}
+	return &Exchange{table: table, advertiser: advertiser{peerTable: table}, uploader: uploader{peerTable: table, window: newWindow(table.DealingSize)}, downloader: newDownloader(table)}
 }
 
 // SetTime sets the monotonic time, and the delay that this machine adds to a message, by which timeouts grow.
@@ -150,6 +152,10 @@ func (e *Exchange) AddPart(dealer int) {
 	e.downloader.addPart(dealer)
 }
 
+// SetVoting says whether this member can reach its key with parts alone. The remainders then wait, so that they take neither
+// its link nor its CPU from the votes.
+func (e *Exchange) SetVoting(isVoting bool) { e.downloader.setVoting(isVoting) }
+
 // HasParts reports whether this member holds only a part of some dealer's dealing.
 func (e *Exchange) HasParts() bool { return e.downloader.partCount > 0 }
 
@@ -180,6 +186,9 @@ func (e *Exchange) HandleStatus(sender int, status *wire.DealingStatus) error {
 		return err
 	}
 	e.measureDelays(p, status)
+	if status.GetIsGreeting() {
+		e.advertiser.answerGreeting(p)
+	}
 	if p.held == nil {
 		e.advertiser.scheduleOffers()
 	}
@@ -189,11 +198,6 @@ func (e *Exchange) HandleStatus(sender int, status *wire.DealingStatus) error {
 	}
 	if len(requested) > 0 && !table.IsBacklogged(sender) {
 		e.uploader.queueUpload(&upload{peer: p, dealers: requested, fetchID: status.GetRequestId(), form: Form(status.GetRequestedForm())})
-	}
-	if status.GetIsGreeting() && table.now >= p.nextGreetingAt {
-		// The peer dropped this member's own greeting if it lacked the announcement then.
-		p.nextGreetingAt = table.now + minGreetingInterval
-		table.queueStatus(p)
 	}
 	return nil
 }
@@ -219,12 +223,20 @@ func (e *Exchange) measureDelays(p *peer, status *wire.DealingStatus) {
 	// The limit keeps differences of timestamps from overflowing.
 	const maxTimestamp = math.MaxInt64 / 4 / uint64(time.Microsecond)
 	sentAt := time.Duration(min(status.GetSentAt(), maxTimestamp)) * time.Microsecond
-	p.unreportedDelay, p.hasUnreportedDelay = p.delay.measureQueueDelay(sentAt, e.table.now)
-	if p.hasUnreportedDelay {
-		e.downloader.window.queueDelays.add(p.unreportedDelay)
+	table := e.table
+	p.unreportedDelay, p.hasUnreportedDelay = p.delay.measureQueueDelay(sentAt, table.now)
+	isAnswer := (p.request != nil && !p.request.isAccepted) || (p.sentUpload != nil && status.GetIsAcknowledgement())
+	if !p.hasUnreportedDelay || (!isAnswer && table.now < p.nextSampleAt) {
+		return
 	}
+	p.nextSampleAt = table.now + minSampleInterval
+	addSample := func(w *window, delay time.Duration) {
+		w.queueDelays.add(delay)
+		table.congestion.addSample(delay, table.now)
+	}
+	addSample(&e.downloader.window, p.unreportedDelay)
 	if status.QueueDelay != nil {
-		e.uploader.window.queueDelays.add(time.Duration(status.GetQueueDelay()) * time.Microsecond)
+		addSample(&e.uploader.window, time.Duration(status.GetQueueDelay())*time.Microsecond)
 	}
 }
 

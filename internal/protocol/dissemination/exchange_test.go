@@ -184,6 +184,14 @@ func (f *fixture) announceAll(dealerCount int) {
 	}
 }
 
+// lackManyDealings prevents hedges, through a source that is slow but within its timeout.
+func (f *fixture) lackManyDealings() {
+	const source = 4
+	f.receiveOffer(source, listRange(101, pullMemberCount)...)
+	f.receiveOffer(source)
+	f.takeRequests(source)
+}
+
 func (f *fixture) congestDownlink() {
 	f.queueDelay = 5 * targetQueueDelay
 	for _, member := range listRange(2, 1+sampleCount) {
@@ -201,7 +209,7 @@ func TestDealingIsRequestedFromOneHolderUntilThatFails(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, pullMemberCount)
-			f.congestDownlink()
+			f.lackManyDealings()
 			f.receiveOffer(2, 9)
 			f.receiveOffer(3, 9)
 			first := f.takeRequests(2)[0]
@@ -209,6 +217,7 @@ func TestDealingIsRequestedFromOneHolderUntilThatFails(t *testing.T) {
 			f.takeRequests()
 			fail(f, first)
 			f.deliver(f.takeRequests(3)[0])
+			f.runEvent(func() { f.SetConnection(4, false) })
 			f.wait(time.Hour)
 			f.takeRequests()
 		})
@@ -309,14 +318,8 @@ func TestDealerPushesOnlyToSmallCommitteesAndLegacyPeers(t *testing.T) {
 
 	small := newFixture(t, pushMemberCount)
 	small.publish()
-	if len(small.transfers) != initialWindowSize/dealingSize {
-		t.Errorf("%d pushes precede the first acknowledgement, expected %d", len(small.transfers), initialWindowSize/dealingSize)
-	}
-	for index := 0; index < len(small.transfers); index++ {
-		small.receiveStatus(small.transfers[index].Recipients[0], &wire.DealingStatus{IsAcknowledgement: true})
-	}
-	if len(small.transfers) != pushMemberCount-1 {
-		t.Errorf("a small committee got %d pushes, expected %d", len(small.transfers), pushMemberCount-1)
+	if len(small.transfers) != 1 || !slices.Equal(small.transfers[0].Recipients, listRange(2, pushMemberCount)) || small.statusCount != 0 {
+		t.Errorf("a small committee got %v and %d statuses, expected only a push to all peers", small.transfers, small.statusCount)
 	}
 
 	mixed := newFixture(t, pullMemberCount, func(config *Config) { config.MayHaveLegacyPeers = true })
@@ -346,14 +349,26 @@ func TestPushIsAwaitedUnlessItsDealerIsDisconnectedOrHasGivenUp(t *testing.T) {
 	}
 }
 
+func TestPushedDealingIsServedOnlyOnTheSecondRequest(t *testing.T) {
+	f := newFixture(t, pushMemberCount)
+	f.publish()
+	f.wait(time.Minute)
+	for _, expected := range []int{1, 2} {
+		f.receiveRequest(2, false, self)
+		if count := f.countServed(2); count != expected {
+			t.Errorf("the peer got the dealing %d times, expected %d", count, expected)
+		}
+	}
+}
+
 func TestBusySourceServesLeastServedPeerFirstAndRefusesTheRest(t *testing.T) {
 	f := newFixture(t, pullMemberCount)
 	f.hold(9)
 	for _, member := range listRange(2, 5) {
 		f.receiveRequest(member, false, 9)
 	}
-	for range sampleCount {
-		f.receiveStatus(20, &wire.DealingStatus{QueueDelay: proto.Uint32(uint32(targetQueueDelay.Microseconds()))})
+	for _, member := range listRange(21, 20+sampleCount) {
+		f.receiveStatus(member, &wire.DealingStatus{QueueDelay: proto.Uint32(uint32(targetQueueDelay.Microseconds()))})
 	}
 	f.receiveRequest(2, false, 9)
 	f.receiveRequest(6, false, 9)
@@ -372,11 +387,14 @@ func TestUploadToOnePeerIsBounded(t *testing.T) {
 	isBacklogged := false
 	f := newFixture(t, pullMemberCount, func(config *Config) { config.IsBacklogged = func(int) bool { return isBacklogged } })
 	f.hold(9, 10, 11)
-	for range 10 * pullMemberCount {
-		f.receiveRequest(2, true, 9, 10, 11, 12)
-	}
-	if count := f.countServed(2); count != servedPerMember*pullMemberCount {
-		t.Errorf("the peer got %d dealings, expected %d", count, servedPerMember*pullMemberCount)
+	for _, expected := range []int{2 * pullMemberCount, 3 * pullMemberCount} {
+		for range 10 * pullMemberCount {
+			f.receiveRequest(2, true, 9, 10, 11, 12)
+		}
+		if count := f.countServed(2); count != expected {
+			t.Errorf("the peer got %d dealings, expected %d", count, expected)
+		}
+		f.wait(transcriptInterval)
 	}
 	isBacklogged = true
 	f.transfers = nil
@@ -485,6 +503,62 @@ func TestOnlyLaggingMemberOnFullLinkFetchesPartsAndThenRemainders(t *testing.T) 
 			}
 		})
 	}
+}
+
+func TestRemaindersWaitForTheVotesButNotForEver(t *testing.T) {
+	for name, resume := range map[string]func(*fixture){
+		"certificate": func(f *fixture) { f.runEvent(func() { f.SetVoting(false) }) },
+		"stall":       func(f *fixture) { f.wait(time.Millisecond) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, pullMemberCount, func(config *Config) { config.AcceptsParts = true })
+			f.congestDownlink()
+			f.SetVoting(true)
+			f.receiveOffer(2, listRange(101, pullMemberCount)...)
+			for len(f.requests) > 0 {
+				f.deliver(f.takeRequests(2)[0])
+			}
+			f.wait(maxRemainderPause - time.Millisecond)
+			f.takeRequests()
+			resume(f)
+			if form := f.takeRequests(2)[0].form; form != FormRemainder {
+				t.Errorf("the requested form is %d, expected a remainder", form)
+			}
+		})
+	}
+}
+
+func TestUnaskedPartDoesNotTurnMemberToParts(t *testing.T) {
+	f := newFixture(t, pullMemberCount, func(config *Config) { config.AcceptsParts = true })
+	f.runEvent(func() { f.AddPart(9) })
+	f.receiveOffer(2, 9)
+	f.receiveOffer(3, 10)
+	if requests := f.takeRequests(2, 3); requests[0].form != FormRemainder || requests[1].form != FormWhole {
+		t.Errorf("requests are %v, expected one remainder and one whole dealing", requests)
+	}
+}
+
+func TestFloodOfDelayedStatusesCountsAsOneSample(t *testing.T) {
+	f := newFixture(t, pullMemberCount)
+	f.queueDelay = time.Second
+	for range 10 * sampleCount {
+		f.receiveOffer(2)
+	}
+	if f.downloader.window.isCongested() || f.table.getExtraTime() > 0 {
+		t.Errorf("one peer made the link congested, or added %v to the timeouts", f.table.getExtraTime())
+	}
+}
+
+func TestFullQueuesLengthenTimeouts(t *testing.T) {
+	f := newFixture(t, pullMemberCount)
+	f.congestDownlink()
+	f.lackManyDealings()
+	f.receiveOffer(2, 9)
+	f.receiveOffer(3, 9)
+	f.wait(responseTimeout + 3*targetQueueDelay)
+	f.takeRequests(2)
+	f.wait(responseTimeout)
+	f.takeRequests(3)
 }
 
 func TestMalformedStatusIsAnError(t *testing.T) {

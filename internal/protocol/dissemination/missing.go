@@ -9,10 +9,9 @@ import (
 )
 
 const (
-	// A member waits pushTimeout for a push that another member has already received. If its own link is congested, it waits until
-	// no push has arrived for congestedPushTimeout.
-	pushTimeout          = 100 * time.Millisecond
-	congestedPushTimeout = 2 * time.Second
+	// A member waits pushTimeout for a push that another member has already received, and longer while pushes arrive through
+	// full queues.
+	pushTimeout = 100 * time.Millisecond
 	// maxHedgedCount bounds the dealings for which a member asks a second holder before the first has timed out.
 	maxHedgedCount = 16
 	// The budget for duplicates is baseDuplicateSize, and the new bytes divided by duplicateDivisor.
@@ -29,7 +28,7 @@ const (
 	pushNotExpected
 )
 
-// downloadPhase says in which form this member requests dealings. It never goes back.
+// downloadPhase says in which form this member requests dealings. It never returns to fetchingWholes.
 type downloadPhase uint8
 
 const (
@@ -83,9 +82,9 @@ func (t *missingTable) countSpentBudgets() int {
 	return t.duplicateSize / (baseDuplicateSize + t.newSize/duplicateDivisor)
 }
 
-// canHedge reports whether so few dealings remain that a second request for each is cheap.
+// canHedge reports whether so few dealings remain without even a part that a second request for each is cheap.
 func (t *missingTable) canHedge() bool {
-	return t.obtainableCount <= maxHedgedCount && t.countSpentBudgets() == 0
+	return t.obtainableCount-t.partCount <= maxHedgedCount && t.countSpentBudgets() == 0
 }
 
 // canRequest permits one request at a time. From the second late one on, each permits one more, so f silent peers cost log f
@@ -99,7 +98,7 @@ func (t *missingTable) canRequest(current attempts) bool {
 
 func (t *missingTable) updateExclusion(dealer int) {
 	dealing := &t.dealings[dealer]
-	isDeferred := dealing.push == pushAwaited || (dealing.hasPart && t.phase != fetchingRemainders)
+	isDeferred := dealing.push == pushAwaited || (dealing.hasPart && t.phase == fetchingParts)
 	switch {
 	case t.held.contains(dealer) || isDeferred || !t.canRequest(dealing.attempts):
 		t.excluded.add(dealer)
@@ -131,6 +130,7 @@ func (t *missingTable) addPart(dealer int) {
 	if !t.held.contains(dealer) && !t.dealings[dealer].hasPart {
 		t.dealings[dealer].hasPart = true
 		t.partCount++
+		t.dealings[dealer].lateCount = 0
 		t.updateExclusion(dealer)
 	}
 }
@@ -140,7 +140,7 @@ func (t *missingTable) selectForm(dealer int) Form {
 	switch {
 	case t.dealings[dealer].hasPart:
 		return FormRemainder
-	case t.phase != fetchingWholes && t.AcceptsParts && dealer != t.Self:
+	case t.phase != fetchingWholes && dealer != t.Self:
 		return FormPart
 	default:
 		return FormWhole
@@ -173,9 +173,9 @@ func (t *missingTable) selectDealers(p *peer, size int) []int {
 	return dealers[:min(len(dealers), t.countPerBatch(size, form))]
 }
 
-func (t *missingTable) startRemainders() {
-	t.phase = fetchingRemainders
-	for dealer := range t.excluded.iterateDifference(t.held) {
+func (t *missingTable) setPhase(phase downloadPhase) {
+	t.phase = phase
+	for _, dealer := range t.PeerOrder {
 		t.updateExclusion(dealer)
 	}
 }
@@ -241,9 +241,9 @@ func (t *missingTable) stopAwaitingPush(dealer int) {
 	t.updateExclusion(dealer)
 }
 
-func (t *missingTable) expirePushes(isCongested bool) {
+func (t *missingTable) expirePushes() {
 	t.pushTimer.Stop()
-	if (isCongested || t.countSpentBudgets() > 0) && t.now < t.lastPushAt+congestedPushTimeout {
+	if t.now < t.lastPushAt+t.congestion.getExtraTime(t.now)+time.Duration(t.countSpentBudgets())*responseTimeout {
 		t.pushTimer.ArmBy(t.now + pushTimeout)
 		return
 	}

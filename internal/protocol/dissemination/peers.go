@@ -24,6 +24,8 @@ type peer struct {
 	nextGreetingAt time.Duration
 
 	delay delayMeter
+	// nextSampleAt limits the samples that the peer contributes unasked.
+	nextSampleAt time.Duration
 	// unreportedDelay is the queue delay of the peer's last status, if hasUnreportedDelay.
 	unreportedDelay    time.Duration
 	hasUnreportedDelay bool
@@ -50,9 +52,16 @@ type peerTable struct {
 	// orderIndexes holds each position's index in PeerOrder.
 	orderIndexes []int
 
+	congestion congestionMeter
+
 	output Output
 	// addressed holds the peers with a status.
 	addressed []*peer
+}
+
+// getExtraTime returns what this machine and full queues add to each timeout.
+func (t *peerTable) getExtraTime() time.Duration {
+	return t.localLatency + t.congestion.getExtraTime(t.now)
 }
 
 // isLegacy reports whether a peer may run a release that has no DealingStatus.

@@ -36,7 +36,9 @@ type sourceState struct {
 	step sourceStep
 	// request stays set after its timeout, so that a late reply still counts.
 	request *request
-	retryAt time.Duration
+	// abandonedSize is the size of the earlier requests that the source may still answer.
+	abandonedSize int
+	retryAt       time.Duration
 	// penalty grows with each failed request, and is 0 after a delivery.
 	penalty int
 	// lastLatency and lastSize describe the last request, if it was delivered.

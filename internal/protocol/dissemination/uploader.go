@@ -11,20 +11,20 @@ import (
 const (
 	// maxUploadWait is how long a request waits for the window. It is then refused, so that its sender asks another holder.
 	maxUploadWait = 150 * time.Millisecond
-	// maxPushWait applies to a push on an idle link, where the window needs one or two round trips to grow.
-	maxPushWait = 400 * time.Millisecond
-	// pushIdleGain lets the acknowledgements of the first window release most of the other pushes.
-	pushIdleGain = 4
-	// A connection gets at most servedPerMember dealings for each member.
-	servedPerMember = 2
+	// A connection gets the bytes of one transcript in each transcriptInterval, and those of maxServedAhead at once. An honest
+	// peer needs more than one transcript only if replies are lost.
+	transcriptInterval = 30 * time.Second
+	maxServedAhead     = 2 * transcriptInterval
 )
 
 // recipientState is the part of a peer that the uploader owns.
 type recipientState struct {
 	// queuedUpload waits for the window, and sentUpload for its acknowledgement. Either may be nil.
-	queuedUpload, sentUpload      *upload
-	servedCount, acknowledgedSize int
-	hasPendingPush                bool
+	queuedUpload, sentUpload *upload
+	acknowledgedSize         int
+	// servedUntil is when the peer's allowance is full again.
+	servedUntil    time.Duration
+	hasPendingPush bool
 }
 
 // upload is the answer to a request, or with the fetchID 0 a push.
@@ -46,33 +46,26 @@ type uploader struct {
 	timer        timing.Deadline
 }
 
-func newUploader(table *peerTable) uploader {
-	idleGain := 1
-	if table.isPushCommittee() {
-		idleGain = pushIdleGain
-	}
-	return uploader{peerTable: table, window: newWindow(table.DealingSize, idleGain)}
-}
-
-// publish sends this member's dealing to the peers that expect a push, and announces it to the others.
+// publish pushes this member's dealing to the peers that expect that, and announces it to the others. A push does not wait for
+// the window, which would need round trips to grow, but holds up the other uploads.
 func (u *uploader) publish() {
-	var legacyMembers []int
+	push := Transfer{Dealers: []int{u.Self}}
 	for _, member := range u.PeerOrder {
-		switch p := u.peers[member]; {
+		p := u.peers[member]
+		switch {
 		case !p.isConnected || p.holds(u.Self):
-		case u.isLegacy(p):
-			// It would neither ask for the dealing nor acknowledge it.
-			legacyMembers = append(legacyMembers, member)
+		case u.isLegacy(p) || u.isPushCommittee():
+			push.Recipients = append(push.Recipients, member)
 			p.hasPendingPush = true
-		case u.isPushCommittee() && p.queuedUpload == nil:
-			u.queueUpload(&upload{peer: p, dealers: []int{u.Self}})
-			p.hasPendingPush = true
+			if p.held != nil {
+				u.addSent(&upload{peer: p, dealers: push.Dealers})
+			}
 		default:
 			u.queueStatus(p)
 		}
 	}
-	if len(legacyMembers) > 0 {
-		u.output.Transfers = append(u.output.Transfers, Transfer{Recipients: legacyMembers, Dealers: []int{u.Self}})
+	if len(push.Recipients) > 0 {
+		u.output.Transfers = append(u.output.Transfers, push)
 	}
 }
 
@@ -85,20 +78,14 @@ func (u *uploader) queueUpload(next *upload) {
 }
 
 func (u *uploader) removeQueued(p *peer) {
-	if p.queuedUpload == nil {
-		return
+	if p.queuedUpload != nil {
+		u.queued = removeElement(u.queued, p.queuedUpload)
+		p.queuedUpload = nil
 	}
-	if p.queuedUpload.fetchID == 0 {
-		p.hasPendingPush = false
-	}
-	u.queued = removeElement(u.queued, p.queuedUpload)
-	p.queuedUpload = nil
 }
 
 func (u *uploader) handleAcknowledgement(p *peer) {
-	if p.queuedUpload == nil {
-		p.hasPendingPush = false
-	}
+	p.hasPendingPush = false
 	if sent := p.sentUpload; sent != nil {
 		p.acknowledgedSize += u.getSize(sent)
 		u.window.latencies.add(u.now - sent.startedAt)
@@ -117,6 +104,13 @@ func (u *uploader) removeSent(p *peer) {
 
 func (u *uploader) getSize(sent *upload) int { return len(sent.dealers) * u.getBodySize(sent.form) }
 
+func (u *uploader) getServedAhead(p *peer) time.Duration { return max(0, p.servedUntil-u.now) }
+
+// computeAllowanceTime returns the time in which a peer's allowance grows by one dealing.
+func (u *uploader) computeAllowanceTime(form Form) time.Duration {
+	return transcriptInterval * time.Duration(u.getBodySize(form)) / time.Duration(len(u.PeerOrder)*u.DealingSize)
+}
+
 func (u *uploader) isBusy() bool { return !u.window.hasRoom() }
 
 func (u *uploader) advance() {
@@ -124,7 +118,7 @@ func (u *uploader) advance() {
 		u.expireUploads()
 	}
 	for len(u.queued) > 0 && u.window.hasRoom() {
-		u.startUpload(slices.MinFunc(u.queued, func(a, b *upload) int { return cmp.Compare(a.peer.servedCount, b.peer.servedCount) }))
+		u.startUpload(slices.MinFunc(u.queued, func(a, b *upload) int { return cmp.Compare(u.getServedAhead(a.peer), u.getServedAhead(b.peer)) }))
 	}
 	for len(u.queued) > 0 && u.now >= u.getRefusalTime() {
 		refused := u.queued[0]
@@ -134,11 +128,7 @@ func (u *uploader) advance() {
 }
 
 func (u *uploader) getRefusalTime() time.Duration {
-	first := u.queued[0]
-	if first.fetchID == 0 && !u.window.isCongested() {
-		return first.startedAt + maxPushWait + u.localLatency
-	}
-	return first.startedAt + maxUploadWait + u.localLatency
+	return u.queued[0].startedAt + maxUploadWait + u.localLatency
 }
 
 // expireUploads treats an upload without an acknowledgement as complete, so that silent peers cannot hold an idle link's window.
@@ -155,31 +145,38 @@ func (u *uploader) expireUploads() {
 }
 
 func (u *uploader) computeDeadline(sent *upload) time.Duration {
-	return sent.startedAt + u.window.computeTimeout(u.getSize(sent)) + u.localLatency
+	return sent.startedAt + u.window.computeTimeout(u.getSize(sent)) + u.getExtraTime()
 }
 
 // startUpload sends a status before the dealings. It is a sample of the delay, and shows the peer that this member is running.
 func (u *uploader) startUpload(next *upload) {
 	p := next.peer
 	u.removeQueued(p)
-	u.removeSent(p)
 	u.queueStatus(p)
 	// A peer that acknowledges nothing gets little of the window.
 	limit := u.countPerBatch(min(u.window.size/2, firstBatchSize+2*p.acknowledgedSize), next.form)
-	limit = min(limit, servedPerMember*len(u.PeerOrder)-p.servedCount)
+	limit = min(limit, int((maxServedAhead-u.getServedAhead(p))/u.computeAllowanceTime(next.form)))
+	if p.hasPendingPush && slices.Contains(next.dealers, u.Self) {
+		// The push is ahead of this reply. Only if it was dropped does the peer ask again.
+		next.dealers = removeElement(next.dealers, u.Self)
+		p.hasPendingPush = false
+	}
 	next.dealers = slices.DeleteFunc(next.dealers, func(dealer int) bool { return !u.held.contains(dealer) || p.holds(dealer) })
-	next.dealers = next.dealers[:min(len(next.dealers), limit)]
-	if next.fetchID != 0 || len(next.dealers) > 0 {
-		u.output.Transfers = append(u.output.Transfers, Transfer{Recipients: []int{p.member}, Dealers: next.dealers, FetchID: next.fetchID, Form: next.form})
+	next.dealers = next.dealers[:min(len(next.dealers), max(0, limit))]
+	u.output.Transfers = append(u.output.Transfers, Transfer{Recipients: []int{p.member}, Dealers: next.dealers, FetchID: next.fetchID, Form: next.form})
+	if len(next.dealers) > 0 {
+		u.addSent(next)
 	}
-	if len(next.dealers) == 0 {
-		return
-	}
+}
+
+// addSent replaces what is in flight to a peer.
+func (u *uploader) addSent(next *upload) {
+	p := next.peer
+	u.removeSent(p)
 	next.startedAt = u.now
 	p.sentUpload = next
 	u.totalServedCount += len(next.dealers)
-	p.servedCount += len(next.dealers)
-	p.hasPendingPush = p.hasPendingPush || next.fetchID == 0
+	p.servedUntil = max(p.servedUntil, u.now) + time.Duration(len(next.dealers))*u.computeAllowanceTime(next.form)
 	u.sent = append(u.sent, next)
 	u.window.usedSize += u.getSize(next)
 	u.timer.ArmBy(u.computeDeadline(next))

@@ -13,7 +13,7 @@ const (
 	idleQueueDelay = 10 * time.Millisecond
 	// initialWindowSize is the burst before anything is measured: 40 ms at 25 Mbit/s.
 	initialWindowSize = 128 << 10
-	minWindowSize     = 32 << 10
+	minWindowSize     = 16 << 10
 	// minControlLatency limits the gain of the control loop if the peers are near.
 	minControlLatency = 100 * time.Millisecond
 	// maxGrowthLatency bounds the queue even if peers report false delays.
@@ -24,6 +24,12 @@ const (
 	// A cold TCP connection sends initialCongestionWindow bytes in its first round trip, and twice as many in each next one.
 	initialCongestionWindow = 14 << 10
 	longRoundTrip           = 250 * time.Millisecond
+
+	// A timeout grows by congestionTimeoutFactor times the mean queue delay, because a full queue loses packets and TCP then backs off.
+	// A sample counts up to maxMeanSample, and the mean lapses after maxMeanAge without one.
+	congestionTimeoutFactor = 8
+	maxMeanSample           = 400 * time.Millisecond
+	maxMeanAge              = 2 * time.Second
 
 	sampleCount = 8
 	// maxClockDriftRatio is the time in which two monotonic clocks may drift apart by one unit.
@@ -55,14 +61,12 @@ func (r *sampleRing) getRanked(rank int) time.Duration {
 // at the other end. So the estimate is a low quantile of the samples from several peers.
 type window struct {
 	size, usedSize, minSize int
-	// idleGain is the growth for each byte that an idle link has carried.
-	idleGain               int
-	queueDelays, latencies sampleRing
+	queueDelays, latencies  sampleRing
 }
 
-func newWindow(dealingSize, idleGain int) window {
+func newWindow(dealingSize int) window {
 	minSize := max(minWindowSize, 2*dealingSize)
-	return window{size: max(initialWindowSize, minSize), minSize: minSize, idleGain: idleGain}
+	return window{size: max(initialWindowSize, minSize), minSize: minSize}
 }
 
 func (w *window) hasRoom() bool { return w.usedSize < w.size }
@@ -78,14 +82,19 @@ func (w *window) getMedianLatency() time.Duration { return w.latencies.getRanked
 // the queue by about its distance from the target, and at most halves the window.
 func (w *window) adjust(size int, latency time.Duration) {
 	queueDelay := w.getQueueDelay()
-	change := size * w.idleGain
+	change := size
 	if queueDelay > idleQueueDelay {
 		scale := min(max(w.getMedianLatency(), minControlLatency), longRoundTrip)
-		change = int(int64(size) * int64(max(targetQueueDelay-queueDelay, -scale/2)) / int64(scale))
+		change = int(int64(size) * int64(max(w.computeTarget()-queueDelay, -scale/2)) / int64(scale))
 	}
 	if change < 0 || (2*w.usedSize >= w.size && latency < maxGrowthLatency) {
 		w.resize(change)
 	}
+}
+
+// computeTarget lets a smaller window keep a longer queue, so that members behind one link converge to equal shares.
+func (w *window) computeTarget() time.Duration {
+	return targetQueueDelay/2 + targetQueueDelay*initialWindowSize/time.Duration(initialWindowSize+w.size)
 }
 
 func (w *window) resize(change int) { w.size = max(w.size+change, w.minSize) }
@@ -95,6 +104,23 @@ func (w *window) resize(change int) { w.size = max(w.size+change, w.minSize) }
 func (w *window) computeTimeout(size int) time.Duration {
 	slowStartRounds := bits.Len(uint(size / initialCongestionWindow))
 	return responseTimeout + time.Duration(slowStartRounds)*longRoundTrip + 2*w.getMedianLatency()
+}
+
+// congestionMeter tells a late frame from a lost one. A window reacts only to this member's own queue, but a queue in either
+// direction and at either end explains a delay.
+type congestionMeter struct{ meanDelay, updatedAt time.Duration }
+
+func (m *congestionMeter) addSample(delay, now time.Duration) {
+	m.meanDelay += (min(delay, maxMeanSample) - m.meanDelay) / (2 * sampleCount)
+	m.updatedAt = now
+}
+
+// getExtraTime returns how much longer than usual a frame may take. It is 0 while the queues are as short as the windows keep them.
+func (m *congestionMeter) getExtraTime(now time.Duration) time.Duration {
+	if now >= m.updatedAt+maxMeanAge {
+		return 0
+	}
+	return congestionTimeoutFactor * max(0, m.meanDelay-targetQueueDelay)
 }
 
 // delayMeter measures how much longer than the fastest one a peer's frames take. It needs no synchronized clocks.

@@ -139,3 +139,14 @@ func TestMemberWithFewLinksAdoptsItsVotesFromOneHonestPeer(t *testing.T) {
 		return cmp.Or(s.violation, counters.RequireCoverage(1, pathCatchUp))
 	})
 }
+
+// The partition ends before any connection times out, so no new greeting tells the sides of each other's dealings.
+func TestDealingsSpreadAfterAllOffersWereLost(t *testing.T) {
+	sim.RunSeeds(t, sim.SeedRange{Count: 4}, func(seed uint64, counters sim.Counters) error {
+		s := newStableSimulation(seed, 7, counters)
+		s.At(ceremonyStart.Add(-time.Millisecond), func() { s.network.Partition([]int{0, 1, 2}, []int{3, 4, 5, 6}) })
+		s.At(ceremonyStart.Add(3*time.Second), s.network.Heal)
+		s.requireSuccess()
+		return s.violation
+	})
+}

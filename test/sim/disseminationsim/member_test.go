@@ -1,6 +1,7 @@
 package disseminationsim
 
 import (
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -89,7 +90,9 @@ func (m *member) runEvent(event func()) {
 		m.send(small.Recipient, frame{status: small.Frame.GetDealingStatus()})
 	}
 	for _, transfer := range output.Transfers {
-		m.send(transfer.Recipients[0], frame{dealers: transfer.Dealers, fetchID: transfer.FetchID, form: transfer.Form})
+		for _, recipient := range transfer.Recipients {
+			m.send(recipient, frame{dealers: slices.Clone(transfer.Dealers), fetchID: transfer.FetchID, form: transfer.Form})
+		}
 	}
 	var wakeAt timing.Deadline
 	m.exchange.AddDeadlines(&wakeAt)
