@@ -21,7 +21,7 @@ type advertiser struct {
 	nextOffer  timing.Deadline
 }
 
-func (a *advertiser) scheduleOffers() { a.nextOffer.ArmBy(a.now + offerInterval) }
+func (a *advertiser) scheduleOffers() { a.nextOffer.ArmBy(a.computeNextTick(offerInterval)) }
 
 func (a *advertiser) sendGreetings() {
 	for _, p := range a.ungreeted {
@@ -51,7 +51,7 @@ func (a *advertiser) sendOffers(isUploadBusy bool) {
 	if !a.nextOffer.IsDue(a.now) {
 		return
 	}
-	a.nextOffer = timing.NewDeadline(a.now + offerInterval)
+	a.nextOffer = timing.NewDeadline(a.computeNextTick(offerInterval))
 	if isUploadBusy {
 		return
 	}

@@ -269,7 +269,7 @@ func (d *downloader) checkWaitingSources() {
 // checkLateness releases the window of a request that is late on an idle link, so silent sources do not delay other dealings. For
 // the last dealings it also permits a second source, because they delay the key.
 func (d *downloader) checkLateness(sent *request) {
-	d.timer.ArmBy(d.now + lateDelay)
+	d.timer.ArmBy(d.computeNextTick(lateDelay))
 	delay, usualLatency := d.now-sent.sentAt-lateDelay, 2*d.window.getMedianLatency()
 	if delay >= usualLatency+d.getExtraTime() && !d.window.isCongested() {
 		d.releaseWindow(sent)
@@ -359,7 +359,7 @@ func (d *downloader) startRequest(p *peer, next *request) {
 	d.waiting = append(d.waiting, p)
 	d.window.usedSize += next.size
 	d.addAttempts(next, attempts{activeCount: 1})
-	d.timer.ArmBy(d.now + lateDelay)
+	d.timer.ArmBy(d.computeNextTick(lateDelay))
 	if next.hashes != nil {
 		fetch := &wire.FetchRequest{Id: next.id}
 		for _, hash := range next.hashes {

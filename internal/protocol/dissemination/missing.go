@@ -244,7 +244,7 @@ func (t *missingTable) stopAwaitingPush(dealer int) {
 func (t *missingTable) expirePushes() {
 	t.pushTimer.Stop()
 	if t.now < t.lastPushAt+t.congestion.getExtraTime(t.now)+time.Duration(t.countSpentBudgets())*responseTimeout {
-		t.pushTimer.ArmBy(t.now + pushTimeout)
+		t.pushTimer.ArmBy(t.computeNextTick(pushTimeout))
 		return
 	}
 	for dealer := range t.excluded.iterateDifference(t.held) {

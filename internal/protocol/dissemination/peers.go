@@ -64,6 +64,11 @@ func (t *peerTable) getExtraTime() time.Duration {
 	return t.localLatency + t.congestion.getExtraTime(t.now)
 }
 
+// computeNextTick returns when a periodic step repeats. A shortage stretches a transfer, so fixed intervals would multiply its steps.
+func (t *peerTable) computeNextTick(interval time.Duration) time.Duration {
+	return t.now + interval + t.getExtraTime()/4
+}
+
 // isLegacy reports whether a peer may run a release that has no DealingStatus.
 func (t *peerTable) isLegacy(p *peer) bool { return t.MayHaveLegacyPeers && p.held == nil }
 

@@ -152,7 +152,6 @@ func (u *uploader) computeDeadline(sent *upload) time.Duration {
 func (u *uploader) startUpload(next *upload) {
 	p := next.peer
 	u.removeQueued(p)
-	u.queueStatus(p)
 	// A peer that acknowledges nothing gets little of the window.
 	limit := u.countPerBatch(min(u.window.size/2, firstBatchSize+2*p.acknowledgedSize), next.form)
 	limit = min(limit, int((maxServedAhead-u.getServedAhead(p))/u.computeAllowanceTime(next.form)))
@@ -165,6 +164,7 @@ func (u *uploader) startUpload(next *upload) {
 	next.dealers = next.dealers[:min(len(next.dealers), max(0, limit))]
 	u.output.Transfers = append(u.output.Transfers, Transfer{Recipients: []int{p.member}, Dealers: next.dealers, FetchID: next.fetchID, Form: next.form})
 	if len(next.dealers) > 0 {
+		u.queueStatus(p)
 		u.addSent(next)
 	}
 }
