@@ -29,5 +29,5 @@ header that cannot be packed is sent as it is. A dealer can sign a root that has
 3. **"A part is not missing."** That kept syncs from fetching the header again. But in 7 of 401 simulated runs, members then stayed without the rest for good: their requests by dealer had used up the connections' quotas.
    A part now counts as missing unless a credible peer offers its remainder.
 
-The simulated fault that withholds remainders ends by replacing the member's connections. Without that, 9 of 901 runs ended without a key, because lost replies had used up a quota that never refills. TCP loses no reply on an open connection.
+The simulated fault that withholds remainders also left 9 of 901 runs without a key, because lost replies had used up a quota that never refilled. It now refills.
 

@@ -27,19 +27,10 @@ func (s *simulation) planParts(unstableTime time.Duration) {
 	}
 }
 
-// receivePartsUntil takes the time from ceremony_start. A real connection loses data only when it breaks, and each one has a quota
-// of dealings, so the node's connections are replaced at the end.
+// receivePartsUntil takes the time from ceremony_start.
 func (n *node) receivePartsUntil(end time.Duration) {
 	n.traceEvent("member %d receives only parts for %v", n.member, end)
 	n.partsEnd = ceremonyStart.Add(end)
-	n.At(n.partsEnd, func() {
-		for _, peer := range n.selectNodes(func(peer *node) bool { return peer.process != nil && n.process != nil }) {
-			if peer.process.connections[n.member].peer == n.process && n.process.connections[peer.member].peer == peer.process {
-				n.process.replaceConnection(peer.member)
-				peer.process.replaceConnection(n.member)
-			}
-		}
-	})
 }
 
 // cutToParts replaces the whole dealings of a packet by the recipient's parts, and drops its remainders.

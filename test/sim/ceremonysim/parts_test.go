@@ -35,7 +35,7 @@ func (s *simulation) requireKeysFromParts() {
 
 // requireCompletion expects that every honest, online member makes the agreed dealings whole, without another burn.
 func (s *simulation) requireCompletion() {
-	s.runUntil(ceremonyStart.Add(partsOnlyTime+10*time.Second), func() bool { return false })
+	s.runUntil(ceremonyStart.Add(2*partsOnlyTime), func() bool { return false })
 	for _, n := range s.selectNodes(func(n *node) bool { return n.isHonest() && !n.isOffline }) {
 		p := n.process.findParticipant(s.epoch)
 		if count := p.countParts(); count > 0 {
@@ -114,7 +114,7 @@ func TestLateMemberIsServedByTheOnlySlowHolder(t *testing.T) {
 		}
 		late := s.getNode(s.memberCount)
 		late.takeOffline()
-		late.partsEnd = ceremonyStart
+		late.receivePartsUntil(0)
 		s.getNode(cheater).makeMalicious(newBadShareForOffline([]*node{late}))
 		s.requireKeysFromParts()
 		for _, n := range s.nodes[:s.memberCount-1] {
