@@ -133,6 +133,10 @@ func (s *socket) Write(record []byte) (int, error) {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
 	if s.batch != nil {
+		// Only the answers to a peer's key updates can exceed this, while the writer waits for that peer to read.
+		if s.batch.Len() > 2*writeBatchSize {
+			return 0, ErrQueueFull
+		}
 		return s.batch.Write(record)
 	}
 	count, err := s.countWrite(s.device.TryWrite(record))

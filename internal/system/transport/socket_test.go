@@ -44,3 +44,20 @@ func TestReadReturnsTheStreamAndStopsAtEachRecordEnd(t *testing.T) {
 		}
 	})
 }
+
+func TestRecordsThatAPeerRequestsNeitherBlockNorAccumulate(t *testing.T) {
+	s := &socket{counters: &counters{}, spendBudget: func(time.Duration) error { return nil }, device: blockingDevice{}}
+	record := make([]byte, recordSize)
+	if _, err := s.Write(record); err == nil {
+		t.Error("a write outside a batch succeeded on a full socket")
+	}
+	s.startBatch()
+	for size := 0; ; size += len(record) {
+		if _, err := s.Write(record); err != nil {
+			return
+		}
+		if size > 2*writeBatchSize {
+			t.Fatalf("the batch has accepted %d bytes, expected at most %d", size, 2*writeBatchSize)
+		}
+	}
+}
