@@ -26,6 +26,9 @@ var bugs = []bug{
 	{"runtime/manager_does_not_forward_standby", "internal/service/epochs/manager.go", "m.runtime.SetStandby(isStandby)", "", "epochs.TestStandbyStopsCeremonyUntilItEnds"},
 	{"runtime/share_signs_in_standby", lifecycleDirectory + "machine.go", "m.isStandby = isStandby", "", "epochs.TestStandbyWithholdsSigningKey"},
 
+	{"dissemination/repeats_no_offer", ceremonyDirectory + "sync.go", " && c.clock.Monotonic < c.dealings.items.quietAt+failureTimeout", "", "ceremonysim.TestDealingsSpreadAfterAllOffersWereLost"},
+	{"dissemination/never_serves_after_push", "internal/protocol/dissemination/uploader.go", "u.Self)\n\t\tp.hasPendingPush = false", "u.Self)", "dissemination.TestPushedDealingIsServedOnlyOnTheSecondRequest"},
+
 	{"ceremony/signs_in_standby", ceremonyDirectory + "signing.go", "g.isStandby || !g.isStarted()", "!g.isStarted()", "ceremony.TestStandbySignsNothing"},
 	{"ceremony/signs_without_sync", ceremonyDirectory + "publisher.go", "&message)\n\tp.outbox.output.MustSync = true", "&message)", "ceremony.TestAbortWaitsForSyncsAfterDeadline"},
 	{"ceremony/reports_share_without_sync", ceremonyDirectory + "steps.go", "\t\tc.outbox.output.MustSync = true", "", "ceremonysim.TestMemberAbsentPastDeadlineDoesNotAbort"},

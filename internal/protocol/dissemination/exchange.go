@@ -7,7 +7,7 @@
 // Invariants:
 //   - A dealing that a connected honest peer holds is requested until it arrives, if it is its dealer's first or named by WantHashes.
 //   - A dealing is requested from one peer at a time, until requests time out. One budget bounds the duplicates.
-//   - A peer has at most one request and one upload in flight, and a connection is served at a bounded rate.
+//   - A peer has at most one request and one upload in flight, and is served at a bounded rate.
 //   - An event costs no work for each member, unless it concerns that many dealings or frees a failed request.
 package dissemination
 
@@ -131,7 +131,7 @@ func (e *Exchange) SetConnection(member int, isConnected bool) {
 		e.uploader.removeSent(old)
 		e.advertiser.ungreeted = removeElement(e.advertiser.ungreeted, old)
 	}
-	e.table.peers[member] = &peer{member: member, isConnected: isConnected}
+	e.table.peers[member] = &peer{member: member, isConnected: isConnected, recipientState: recipientState{servedUntil: old.servedUntil}}
 	if isConnected {
 		e.advertiser.ungreeted = append(e.advertiser.ungreeted, e.table.peers[member])
 	}

@@ -142,6 +142,16 @@ func (f *fixture) deliver(answered sentRequest) {
 	})
 }
 
+// answerAll passes each request to answer, also those that the answers cause, and returns their number.
+func (f *fixture) answerAll(answer func(sentRequest)) (count int) {
+	for ; len(f.requests) > 0; count++ {
+		next := f.requests[0]
+		f.requests = f.requests[1:]
+		answer(next)
+	}
+	return count
+}
+
 func (f *fixture) hold(dealers ...int) {
 	f.runEvent(func() {
 		for _, dealer := range dealers {
@@ -296,11 +306,10 @@ func TestOnlyLastDealingsOnIdleLinkAreHedged(t *testing.T) {
 func TestDuplicatesLengthenTimeouts(t *testing.T) {
 	f := newFixture(t, pullMemberCount)
 	f.announceAll(2 * baseDuplicateSize / dealingSize)
-	for index := 0; index < len(f.requests); index++ {
-		f.hold(f.requests[index].dealers...)
-		f.deliver(f.requests[index])
-	}
-	f.requests = nil
+	f.answerAll(func(sent sentRequest) {
+		f.hold(sent.dealers...)
+		f.deliver(sent)
+	})
 	f.receiveOffer(2, 9)
 	f.receiveOffer(3, 9)
 	f.wait(4*responseTimeout - time.Millisecond)
@@ -389,6 +398,7 @@ func TestUploadToOnePeerIsBounded(t *testing.T) {
 	f.hold(9, 10, 11)
 	for _, expected := range []int{2 * pullMemberCount, 3 * pullMemberCount} {
 		for range 10 * pullMemberCount {
+			f.runEvent(func() { f.SetConnection(2, true) })
 			f.receiveRequest(2, true, 9, 10, 11, 12)
 		}
 		if count := f.countServed(2); count != expected {
@@ -464,11 +474,11 @@ func TestFalseHashesOfOneHolderAreBounded(t *testing.T) {
 		hashes = append(hashes, chain.Hash{byte(index), byte(index >> 8)})
 	}
 	f.runEvent(func() { f.WantHashes(2, hashes) })
-	for index := 0; index < len(f.requests); index++ {
-		f.runEvent(func() { f.HandleBatch(2, Batch{FetchID: f.requests[index].id, UnansweredCount: maxBatchLength}) })
-	}
-	if len(f.requests) != wantedPerMember*pushMemberCount || len(f.downloader.hashes.attempts) > 0 {
-		t.Errorf("%d requests left %d attempts, expected %d and 0", len(f.requests), len(f.downloader.hashes.attempts), wantedPerMember*pushMemberCount)
+	requestCount := f.answerAll(func(sent sentRequest) {
+		f.runEvent(func() { f.HandleBatch(2, Batch{FetchID: sent.id, UnansweredCount: maxBatchLength}) })
+	})
+	if requestCount != wantedPerMember*pushMemberCount || len(f.downloader.hashes.attempts) > 0 {
+		t.Errorf("%d requests left %d attempts, expected %d and 0", requestCount, len(f.downloader.hashes.attempts), wantedPerMember*pushMemberCount)
 	}
 }
 
@@ -494,10 +504,10 @@ func TestOnlyLaggingMemberOnFullLinkFetchesPartsAndThenRemainders(t *testing.T) 
 				f.announceAll(100)
 			}
 			var forms []Form
-			for index := 0; index < len(f.requests); index++ {
-				forms = append(forms, f.requests[index].form)
-				f.deliver(f.requests[index])
-			}
+			f.answerAll(func(sent sentRequest) {
+				forms = append(forms, sent.form)
+				f.deliver(sent)
+			})
 			if forms = slices.Compact(forms); !slices.Equal(forms, test.expected) || f.table.heldCount != 100 || f.HasParts() {
 				t.Errorf("forms %v gave %d whole dealings, expected %v and 100", forms, f.table.heldCount, test.expected)
 			}

@@ -11,7 +11,7 @@ import (
 const (
 	// maxUploadWait is how long a request waits for the window. It is then refused, so that its sender asks another holder.
 	maxUploadWait = 150 * time.Millisecond
-	// A connection gets the bytes of one transcript in each transcriptInterval, and those of maxServedAhead at once. An honest
+	// A peer gets the bytes of one transcript in each transcriptInterval, and those of maxServedAhead at once. An honest
 	// peer needs more than one transcript only if replies are lost.
 	transcriptInterval = 30 * time.Second
 	maxServedAhead     = 2 * transcriptInterval
@@ -22,7 +22,7 @@ type recipientState struct {
 	// queuedUpload waits for the window, and sentUpload for its acknowledgement. Either may be nil.
 	queuedUpload, sentUpload *upload
 	acknowledgedSize         int
-	// servedUntil is when the peer's allowance is full again.
+	// servedUntil is when the peer's allowance is full again. It outlasts the connection.
 	servedUntil    time.Duration
 	hasPendingPush bool
 }
