@@ -9,8 +9,12 @@ import (
 
 // ValidateCommitteeSize checks that eligibleCount nodes can form a committee of size members.
 func ValidateCommitteeSize(size, eligibleCount int) error {
-	if size < chain.MinCommitteeSize || size > chain.MaxCommitteeSize {
-		return fmt.Errorf("--committee is %d, expected %d to %d", size, chain.MinCommitteeSize, chain.MaxCommitteeSize)
+	return validateCommitteeSize(size, eligibleCount, chain.MaxCommitteeSize)
+}
+
+func validateCommitteeSize(size, eligibleCount, maxSize int) error {
+	if size < chain.MinCommitteeSize || size > maxSize {
+		return fmt.Errorf("--committee is %d, expected %d to %d", size, chain.MinCommitteeSize, maxSize)
 	}
 	if size > eligibleCount {
 		return fmt.Errorf("--committee is %d, but only %d validators are eligible", size, eligibleCount)
@@ -22,7 +26,7 @@ func ValidateCommitteeSize(size, eligibleCount int) error {
 // that has served longest, or as many members as there are eligible non-members.
 func (m *Manifest) SelectCommittee(size int, rotationCount uint) ([]Node, error) {
 	eligible := slices.DeleteFunc(slices.Clone(m.Nodes), func(node Node) bool { return !node.CommitteeEligible })
-	if err := ValidateCommitteeSize(size, len(eligible)); err != nil {
+	if err := validateCommitteeSize(size, len(eligible), chain.MaxWeightedCommitteeSize); err != nil {
 		return nil, err
 	}
 	replacedCount := min(size/3, len(eligible)-size)
