@@ -44,6 +44,7 @@ var loadScenarios = map[string]loadScenario{
 	"regions":              useSeparateMachines,
 	"power_loss":           combineScenarios(useSeparateMachines, cutPower),
 	"closed_ports":         closePorts,
+	"closed_ports_slow":    combineScenarios(closePorts, shareCores(4)),
 }
 
 func combineScenarios(scenarios ...loadScenario) loadScenario {
@@ -62,6 +63,8 @@ func useSeparateMachines(s *simulation) {
 		n.hardware.cores = sim.NewCores(s.Scheduler, usableCoreFraction)
 	}
 }
+
+func losePackets(s *simulation) { s.network.Conditions.LossRate = 0.01 }
 
 func shareCores(coreCount float64) loadScenario {
 	return func(s *simulation) {
