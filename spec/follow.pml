@@ -1,9 +1,9 @@
 /*
- * Prevotes for dealings that the voter holds only in part, in the first stage of protocol version 3, for n = 4, f = 1,
+ * Prevotes for dealings that the voter does not hold whole, in the first stage of protocol version 3, for n = 4, f = 1,
  * q = 3. agreement.pml shows that the decision is unique, so this model has one round, and no locks or precommits.
  *
  * A value is a set of two dealers, as a bit mask. The first dealer is running, so a member awaits its dealing. The second
- * may have stopped. Each member holds a part of both, and may obtain the whole at any time. A dealing is available to a
+ * may have stopped. A member needs no part of either to vote, and may obtain the whole at any time. A dealing is available to a
  * member if it holds the whole, or if f+1 members have prevoted a value that has it. A member prevotes its available dealings.
  *
  * One member is faulty. Either it is malicious and prevotes everything, or it follows the protocol and later loses its disk.

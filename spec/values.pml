@@ -39,12 +39,13 @@ hidden byte onlyProofDisqualifies, complaintIsIncluded, sharesAreRecoverable, va
 #define getRequired(holder) (required[holder] == NONE_YET -> 0 : required[holder])
 #define allRequired (getRequired(0) | getRequired(1) | getRequired(2))
 
-/* A report is valid with a complaint against each dealer that it accuses. The malicious member's is the third. */
+/* A report is valid with a complaint against each dealer that it accuses. The malicious member's is the third.
+   A member's own report is enough too. */
 #define isValidReport(author) isSubset(cheaters[author], proven[member])
 #ifdef PREVOTE_BEFORE_READY
 #define isReady true
 #else
-#define isReady (isValidReport(0) + isValidReport(1) + isValidReport(2) >= 2)
+#define isReady (isValidReport(0) + isValidReport(1) + isValidReport(2) >= 2 || isValidReport(member))
 #endif
 
 #ifdef PREVOTE_WITHOUT_PROOF

@@ -431,6 +431,9 @@ type MessageBatch struct {
 	FetchId uint64 `protobuf:"varint,2,opt,name=fetch_id,json=fetchId,proto3" json:"fetch_id,omitempty"`
 	// The number of hashes at the end of that request which did not fit into this batch.
 	UnansweredCount uint32 `protobuf:"varint,3,opt,name=unanswered_count,json=unansweredCount,proto3" json:"unanswered_count,omitempty"`
+	// In protocol version 3, with the sender's prevote of stage 1 and round 0: a bitmap of the positions whose dealings that
+	// value lists.
+	PrevotedDealers []byte `protobuf:"bytes,4,opt,name=prevoted_dealers,json=prevotedDealers,proto3" json:"prevoted_dealers,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -484,6 +487,13 @@ func (x *MessageBatch) GetUnansweredCount() uint32 {
 		return x.UnansweredCount
 	}
 	return 0
+}
+
+func (x *MessageBatch) GetPrevotedDealers() []byte {
+	if x != nil {
+		return x.PrevotedDealers
+	}
+	return nil
 }
 
 // InventoryRequest asks for the receiver's Inventory.
@@ -994,11 +1004,12 @@ const file_mesh_proto_rawDesc = "" +
 	"\asubject\x18\x05 \x01(\fR\asubject\x12\x12\n" +
 	"\x04body\x18\x06 \x01(\fR\x04body\x12\x1c\n" +
 	"\tsignature\x18\a \x01(\fR\tsignature\x12\x1b\n" +
-	"\tbody_form\x18\b \x01(\rR\bbodyForm\"p\n" +
+	"\tbody_form\x18\b \x01(\rR\bbodyForm\"\x9b\x01\n" +
 	"\fMessageBatch\x12\x1a\n" +
 	"\bmessages\x18\x01 \x01(\fR\bmessages\x12\x19\n" +
 	"\bfetch_id\x18\x02 \x01(\x04R\afetchId\x12)\n" +
-	"\x10unanswered_count\x18\x03 \x01(\rR\x0funansweredCount\"\xd4\x01\n" +
+	"\x10unanswered_count\x18\x03 \x01(\rR\x0funansweredCount\x12)\n" +
+	"\x10prevoted_dealers\x18\x04 \x01(\fR\x0fprevotedDealers\"\xd4\x01\n" +
 	"\x10InventoryRequest\x12\x1f\n" +
 	"\vneeds_share\x18\x02 \x01(\bR\n" +
 	"needsShare\x12#\n" +

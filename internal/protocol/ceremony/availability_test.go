@@ -83,3 +83,45 @@ func TestVouchedPartOfDealerWithTwoDealingsIsNotRequired(t *testing.T) {
 		t.Error("a value without member 7 is refused, although it has signed two dealings")
 	}
 }
+
+// claimDealers delivers the prevotes of voterCount members for a value, each with a bitmap of dealers.
+func (f *fixture) claimDealers(value chain.Hash, voterCount int, dealers ...int) {
+	for index := range voterCount {
+		frame := f.buildBatchFrame(f.signAs(2+index, Message{Kind: KindPrevote, Stage: StageDealings, Subject: value}))
+		frame.GetBatch().PrevotedDealers = f.committee.NewSet(dealers...).Encode()
+		f.deliverFrame(2+index, frame)
+	}
+}
+
+func TestMissingDealingIsVotedForAfterFPlusOneBitmaps(t *testing.T) {
+	f, dealings := newFollowerFixture(t)
+	value := f.supportValue(dealings, 3)
+	for range 2 {
+		f.claimDealers(value, 2, 1, 2, 3, 4, 5, 6, 7)
+		f.expectPrevote(chain.Hash{})
+	}
+	f.claimDealers(value, 3, 1, 2, 3, 4, 5, 6, 7)
+	f.expectPrevote(value)
+	if bitmap := f.dealings.encodeAuthors(value); f.committee.DecodeSet(bitmap).CountMembers() != f.memberCount || !f.dealings.items.isCollecting() {
+		t.Errorf("the own bitmap is %x and isCollecting is %t, expected all members and true", bitmap, f.dealings.items.isCollecting())
+	}
+	f.deliverCut(dealings[6], FormPart)
+	if f.dealings.objectsTo(value) || f.dealings.items.isCollecting() {
+		t.Error("the member objects to its own value, or is still collecting, after the last part")
+	}
+}
+
+func TestBitmapDoesNotEndWaitForDealerThatItOmits(t *testing.T) {
+	f, dealings := newFollowerFixture(t)
+	f.claimDealers(f.supportValue(dealings[:6], 3), 3, 1, 2, 3, 4, 5, 6)
+	f.expectPrevote(chain.Hash{})
+}
+
+func TestBitmapOfWrongSizeIsBlamedOnItsSender(t *testing.T) {
+	f, _ := newFollowerFixture(t)
+	frame := f.buildBatchFrame()
+	frame.GetBatch().PrevotedDealers = make([]byte, 2)
+	if _, err := f.HandleFrame(f.clock.Instant, 2, frame); err == nil {
+		t.Error("a bitmap of 2 bytes for 7 members caused no error")
+	}
+}

@@ -65,6 +65,7 @@ func (c *Ceremony) dispatchFrame(sender int, frame *wire.CeremonyFrame) (time.Du
 		c.relays.assignMessages(sender)
 		if err == nil {
 			cost += time.Duration(c.sync.HandleBatch(sender, payload.Batch)) * hashCost
+			err = c.availability.addClaim(c.dealings, sender, payload.Batch.GetPrevotedDealers())
 		}
 		return cost, err
 	case *wire.CeremonyFrame_InventoryRequest:

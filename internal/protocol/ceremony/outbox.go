@@ -17,15 +17,22 @@ type outbox struct {
 	output     Output
 	// signedMessages leave in one frame to each member.
 	signedMessages []*Message
+	// prevotedDealers goes with them, unless it is nil.
+	prevotedDealers []byte
 }
 
 func (o *outbox) takeOutput(listRecipients func() []int) Output {
 	if len(o.signedMessages) > 0 {
+		firstIndex := len(o.output.Envelopes)
 		o.sendMessages(listRecipients(), o.signedMessages)
+		for _, envelope := range o.output.Envelopes[firstIndex:] {
+			envelope.Frame.GetBatch().PrevotedDealers = o.prevotedDealers
+		}
 	}
 	output := o.output
 	o.output = Output{}
 	o.signedMessages = nil
+	o.prevotedDealers = nil
 	return output
 }
 

@@ -26,6 +26,8 @@ type itemCollector struct {
 
 	byAuthor []*Message
 	authors  *committee.Set
+	// placeholders holds the authors whose items have only an author and a hash so far.
+	placeholders *committee.Set
 	// lastAuthor is the result of stageRules.findLastAuthor.
 	lastAuthor int
 	isReady    bool
@@ -48,18 +50,40 @@ type itemCollector struct {
 func newItemCollector(rules stageRules, window time.Duration, transcript *transcript, peers *peerTable) *itemCollector {
 	return &itemCollector{
 		rules: rules, window: window, transcript: transcript, peers: peers,
-		byAuthor: make([]*Message, peers.memberCount+1), authors: peers.committee.NewSet(), awaitedMember: 1,
+		byAuthor: make([]*Message, peers.memberCount+1), authors: peers.committee.NewSet(), placeholders: peers.committee.NewSet(), awaitedMember: 1,
 	}
 }
 
 func (c *itemCollector) offerItem(item *Message) {
-	if c.hasItem(item.Author) || !c.rules.isValidItem(item) {
+	if held := c.byAuthor[item.Author]; held != nil && (held.Hash != item.Hash || !c.placeholders.Remove(item.Author)) {
 		return
 	}
+	isValid := c.rules.isValidItem(item)
+	if isValid {
+		c.setItem(item)
+	}
+	if isValid || item.Kind == KindDealing {
+		c.quietAt = c.peers.clock.Monotonic + c.peers.getHopTime()
+	}
+}
+
+// addPlaceholder takes a valid item that this member lacks.
+func (c *itemCollector) addPlaceholder(item *Message) {
+	if !c.hasItem(item.Author) {
+		c.placeholders.Add(item.Author)
+		c.setItem(item)
+	}
+}
+
+func (c *itemCollector) setItem(item *Message) {
 	c.byAuthor[item.Author] = item
 	c.authors.Add(item.Author)
 	c.lastAuthor = c.rules.findLastAuthor(c.authors)
-	c.quietAt = c.peers.clock.Monotonic + c.peers.getHopTime()
+}
+
+// isCollecting reports whether further items of this member's own value may arrive.
+func (c *itemCollector) isCollecting() bool {
+	return !c.isReady || c.placeholders.GetWeight() > 0
 }
 
 // start begins the liveness checks. Unless it is called earlier, that happens with the required weight.
@@ -111,6 +135,8 @@ func (c *itemCollector) updateReadiness(isUnderway bool, holdsHonestVotersValue 
 	if c.hasQuorum {
 		c.wakeAt = c.findWaitEnd(holdsHonestVotersValue)
 		c.isReady = isUnderway || now >= c.wakeAt
+	} else if earlyVoteAt := c.rules.computeEarlyVoteTime(); earlyVoteAt != never {
+		c.updateEarlyVote(earlyVoteAt)
 	}
 	if c.isReady || !c.hasStarted || (!c.hasQuorum && now >= c.startedAt+c.window) {
 		return
@@ -120,6 +146,24 @@ func (c *itemCollector) updateReadiness(isUnderway bool, holdsHonestVotersValue 
 		c.peers.checkLiveness(c.isCheckDue)
 	}
 	c.wakeAt = min(c.wakeAt, c.scanAt)
+}
+
+// updateEarlyVote ends the wait if a quorum needs every member that may still send an item. Each of those can then object by its own
+// vote, and the slowest one's item and vote take one message delay instead of two.
+func (c *itemCollector) updateEarlyVote(earliest time.Duration) {
+	now := c.peers.clock.Monotonic
+	if now >= max(earliest, c.scanAt) {
+		c.scanAt = now + scanInterval
+		surplusWeight, lightestWeight := c.authors.GetWeight()-c.rules.getRequiredItemWeight(), c.peers.committee.GetTotalWeight()
+		for _, member := range c.listMissingMembers() {
+			if c.isAwaited(member) {
+				surplusWeight += c.peers.committee.GetWeight(member)
+				lightestWeight = min(lightestWeight, c.peers.committee.GetWeight(member))
+			}
+		}
+		c.isReady = surplusWeight >= 0 && surplusWeight < lightestWeight
+	}
+	c.wakeAt = max(earliest, c.scanAt)
 }
 
 // findWaitEnd returns the end of any one wait, or 0 if there is none.
@@ -185,6 +229,9 @@ func (c *itemCollector) computeWaitEnd(member int) time.Duration {
 }
 
 func (c *itemCollector) computeLateTime() time.Duration {
+	if !c.hasQuorum {
+		return never
+	}
 	return c.quorumAt + c.peers.getHopTime()
 }
 

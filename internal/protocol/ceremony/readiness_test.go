@@ -1,6 +1,7 @@
 package ceremony
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -137,4 +138,30 @@ func TestFailureDetectionOverlapsWithDownload(t *testing.T) {
 	f.runUntil(testStart.Add(downloadTime))
 	f.deliverFromQuorum(Message{Kind: KindDealing})
 	f.expectReadinessAt(downloadTime + f.peers.getHopTime())
+}
+
+func TestOwnReportSufficesOnlyIfQuorumNeedsEveryRunningMember(t *testing.T) {
+	for runningCount, expected := range map[int]bool{5: true, 6: false} {
+		f := newVersionedFixture(t, 7, chain.ProtocolVersion3)
+		f.dealings.items.window = time.Minute
+		dealings := slices.Clone(f.transcript.listByAuthor(KindDealing, f.self))
+		var jobs []VerifyJob
+		for dealer := 2; dealer <= f.memberCount; dealer++ {
+			dealings = append(dealings, f.signRealDealing(dealer))
+			jobs = append(jobs, f.deliverMessages(dealings[dealer-1]).Jobs...)
+		}
+		for _, kind := range []Kind{KindPrevote, KindPrecommit} {
+			for voter := 2; voter <= runningCount; voter++ {
+				f.deliverMessages(f.signAs(voter, Message{Kind: kind, Stage: StageDealings, Subject: f.dealings.buildValue()}))
+			}
+		}
+		f.runUntil(testStart.Add(2 * failureTimeout))
+		if f.reports.items.isReady {
+			t.Fatal("isReady is true before the own report")
+		}
+		f.runJobs(append(jobs, f.verification.buildJob(dealings[0])))
+		if isReady := f.reports.items.isReady; isReady != expected || !f.guard.hasSigned(KindReport) {
+			t.Errorf("isReady is %t with %d running members, expected %t after the own report", isReady, runningCount, expected)
+		}
+	}
 }

@@ -111,11 +111,27 @@ func (s *stageState) signStatements(sign func(Message) bool) {
 		if !sign(message) {
 			return
 		}
+		if message.Kind == KindPrevote && message.Round == 0 && s.stage == StageDealings && s.hasDealingDigests() {
+			s.peers.outbox.prevotedDealers = s.encodeAuthors(message.Subject)
+		}
 		if message.Kind == KindRoundChange && !s.isLeaderless(&message) {
 			// A split says nothing about the links, and a sample amid the dealings would measure their queues.
 			s.peers.measureRoundTrip()
 		}
 	}
+}
+
+// encodeAuthors takes a value that this member has prevoted. Only its own can have placeholders.
+func (s *stageState) encodeAuthors(value chain.Hash) []byte {
+	entries := s.values.resolve(value)
+	if entries == nil {
+		entries = slices.DeleteFunc(s.listHeldEntries(), func(entry *Message) bool { return !s.values.containsEntry(value, entry.Hash) })
+	}
+	authors := s.committee.NewSet()
+	for _, entry := range entries {
+		authors.Add(entry.Author)
+	}
+	return authors.Encode()
 }
 
 func (s *stageState) buildMessage(kind Kind, ballot agreement.Ballot) Message {
@@ -161,7 +177,7 @@ func (s *stageState) listOmittedEntries(entries []*Message) []*Message {
 		for len(remaining) > 0 && remaining[0].Author < entry.Author {
 			remaining = remaining[1:]
 		}
-		if len(remaining) == 0 || remaining[0] != entry {
+		if len(remaining) == 0 || remaining[0].Hash != entry.Hash {
 			omitted = append(omitted, entry)
 		}
 	}

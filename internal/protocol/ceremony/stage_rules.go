@@ -20,6 +20,8 @@ type stageRules interface {
 	findLastAuthor(authors *committee.Set) int
 	// countSources returns the number of peers that offer a missing item.
 	countSources(author int) int
+	// computeEarlyVoteTime returns from when this member may vote without items of the required weight, or never.
+	computeEarlyVoteTime() time.Duration
 	// computeWaitEnd returns until when a missing item is awaited. failureAt is when its author counts as failed, and
 	// lateAt is one hop after the items have reached the required weight.
 	computeWaitEnd(author int, failureAt, lateAt time.Duration) time.Duration
@@ -44,6 +46,7 @@ type dealingRules struct {
 }
 
 func (r dealingRules) isValidItem(dealing *Message) bool         { return r.availability.isAvailable(dealing) }
+func (dealingRules) computeEarlyVoteTime() time.Duration         { return never }
 func (dealingRules) getEntryKind() Kind                          { return KindDealing }
 func (dealingRules) listEntries(items *itemCollector) []*Message { return items.listItems() }
 func (r dealingRules) isValidEntry(dealing *Message) bool        { return r.isValidItem(dealing) }
@@ -94,8 +97,8 @@ func (r dealingRules) permitsOmission(omitted, entries []*Message, round uint32)
 	hasLongBacklog := r.verification.hasLongBacklog()
 	burnCount := 0
 	for _, dealing := range omitted {
-		// The omitted dealing may be a part, which listByAuthor lacks.
-		if !slices.ContainsFunc(r.transcript.listByAuthor(KindDealing, dealing.Author), func(other *Message) bool { return other != dealing }) {
+		// The omitted dealing may be a part or a placeholder, which listByAuthor lacks.
+		if !slices.ContainsFunc(r.transcript.listByAuthor(KindDealing, dealing.Author), func(other *Message) bool { return other.Hash != dealing.Hash }) {
 			return false
 		}
 		_, isReplaced := slices.BinarySearchFunc(entries, dealing.Author, compareAuthor)
@@ -149,18 +152,30 @@ func (r reportItems) computeWaitEnd(author int, failureAt, lateAt time.Duration)
 	if !r.dealings.hasVotedInDecidingRound(author) {
 		failureAt = min(failureAt, r.dealings.peers.computeSilenceEnd(author))
 	}
-	return min(failureAt, max(lateAt, r.dealings.items.quorumAt+failureTimeout))
+	return min(failureAt, max(lateAt, r.computeGraceEnd()))
+}
+
+func (r reportItems) computeGraceEnd() time.Duration {
+	return r.dealings.items.quorumAt + failureTimeout
 }
 
 // complaintRules describe the second stage from version 2 on. Its entries are the agreed dealings that are proven faulty, so
 // members with the same complaints have the same value, whichever reports they hold.
 //
-// A ready member holds q valid reports, and requires every dealing that they accuse. So of every dealing that a decision
-// leaves qualified, q members have reported a valid share, which is what a recovery needs.
+// A ready member holds q valid reports or its own, and requires every dealing that they accuse. So of every dealing that a
+// decision leaves qualified, q members have reported a valid share, which is what a recovery needs: those whose reports one
+// voter holds, or else the voters themselves.
 type complaintRules struct{ reportItems }
 
 func (complaintRules) getEntryKind() Kind                             { return KindDealing }
 func (complaintRules) permitsOmission(_, _ []*Message, _ uint32) bool { return false }
+
+func (r complaintRules) computeEarlyVoteTime() time.Duration {
+	if !r.dealings.isComplete() || !r.transcript.hasMessage(KindReport, r.transcript.self) {
+		return never
+	}
+	return r.computeGraceEnd()
+}
 
 func (r complaintRules) listEntries(*itemCollector) []*Message {
 	faulty := []*Message{}
@@ -179,6 +194,7 @@ func (r complaintRules) isValidEntry(dealing *Message) bool {
 // reportRules describe the second stage of version 1. Its entries are reports, so only a reported complaint counts.
 type reportRules struct{ reportItems }
 
+func (reportRules) computeEarlyVoteTime() time.Duration         { return never }
 func (reportRules) getEntryKind() Kind                          { return KindReport }
 func (reportRules) listEntries(items *itemCollector) []*Message { return items.listItems() }
 func (r reportRules) isValidEntry(report *Message) bool         { return r.isValidItem(report) }

@@ -11,7 +11,7 @@ func (c *Ceremony) advance() Output {
 		if c.guard.canSign(KindDealing) {
 			c.dealings.items.start()
 		}
-		c.availability.readSupportedValues(c.dealings)
+		c.availability.offerVouchedDealings(c.dealings)
 		c.advanceStage(c.dealings)
 		c.outcome.setVerifiedCount(c.verification.countResults())
 		c.publisher.complain()
@@ -54,7 +54,7 @@ func (c *Ceremony) canBurn() bool {
 
 func (c *Ceremony) scheduleJobs() {
 	c.verification.isEnabled = c.canBurn()
-	c.verification.awaitsDealings = !c.dealings.items.isReady && !c.dealings.isComplete()
+	c.verification.awaitsDealings = c.dealings.items.isCollecting() && !c.dealings.isComplete()
 	c.outbox.output.Jobs = c.verification.startJobs()
 }
 

@@ -87,7 +87,7 @@ func (f *valueFetcher) sendRequests(s *stageState, channels fetchChannels) {
 	if s.isComplete() || len(f.sources) == 0 {
 		return
 	}
-	if !s.items.isReady && now < s.items.quietAt {
+	if s.items.isCollecting() && now < s.items.quietAt {
 		f.wake.ArmBy(s.items.quietAt)
 		for _, value := range s.agreement.ListSupportedValues() {
 			if !s.values.hasValue(value) {

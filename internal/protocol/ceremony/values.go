@@ -29,7 +29,7 @@ type value struct {
 	validWeight committee.Weight
 	// neededCount is the number of entries that a member which held just these would select. It is 0 until they are all valid.
 	neededCount int
-	// sortedHashes is built on first use, which takes a malicious member.
+	// sortedHashes is built on first use.
 	sortedHashes []chain.Hash
 }
 

@@ -41,7 +41,7 @@ type verification struct {
 	inFlight []*Message
 	// isEnabled is false while this member must not burn.
 	isEnabled bool
-	// awaitsDealings is true until this member is ready to vote on the dealings.
+	// awaitsDealings is true while this member expects further dealings for its own value.
 	awaitsDealings bool
 	// queue holds the dealings without a job. Those after sealedCount arrived since the last result, and ascend by dealer.
 	// So a late dealing cannot overtake the others, and its dealer's second one has time to turn up.

@@ -13,7 +13,7 @@ import (
 // maxBurnWithParts is short enough for a member with one worker to accept parts.
 const maxBurnWithParts = 9 * time.Millisecond
 
-// planParts gives some runs of version 3 a short burn, and members that get only parts for a while. A committee of this size
+// planParts gives some runs of version 3 a short burn, and members that get only parts, or not even those, for a while. A committee of this size
 // requests none by itself.
 func (s *simulation) planParts(unstableTime time.Duration) {
 	if s.protocolVersion < chain.ProtocolVersion3 || !s.DrawBool(0.3) {
@@ -24,6 +24,7 @@ func (s *simulation) planParts(unstableTime time.Duration) {
 	}
 	for _, member := range s.drawMembers(s.drawMember()) {
 		s.getNode(member).receivePartsUntil(drawElement(s.Scheduler, s.DrawDuration(0, shortTimeout), unstableTime))
+		s.getNode(member).losesParts = s.DrawBool(0.3)
 	}
 }
 
@@ -44,6 +45,7 @@ func (p *participant) cutToParts(incoming packet) packet {
 	var messages []*ceremony.Message
 	for _, message := range incoming.messages {
 		switch {
+		case isCut(message) && p.losesParts:
 		case !isCut(message) || message.Form == ceremony.FormPart:
 			messages = append(messages, message)
 		case message.Form == ceremony.FormWhole && len(message.Body) == p.session.DealingSize():

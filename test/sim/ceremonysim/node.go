@@ -43,6 +43,8 @@ type node struct {
 	plannedCrash       *plannedCrash
 	// partsEnd is the time until which no whole dealing and no remainder reaches the node.
 	partsEnd time.Time
+	// losesParts extends that to the parts.
+	losesParts bool
 	// reports holds what the node's API last showed. The loss of the disk resets it.
 	reports map[*epoch]*ceremonyrunner.Result
 	// diskCreatedAt is the true time at which a process last started on an empty disk.

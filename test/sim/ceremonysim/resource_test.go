@@ -64,8 +64,6 @@ func useSeparateMachines(s *simulation) {
 	}
 }
 
-func losePackets(s *simulation) { s.network.Conditions.LossRate = 0.01 }
-
 func shareCores(coreCount float64) loadScenario {
 	return func(s *simulation) {
 		cores := sim.NewCores(s.Scheduler, coreCount)

@@ -1,6 +1,7 @@
 package ceremonysim
 
 import (
+	"crypto/sha256"
 	"slices"
 	"testing"
 	"time"
@@ -66,6 +67,31 @@ func TestSplitOfRoundZeroIsHealedWithoutProposer(t *testing.T) {
 		if s.ledger.highestRound != 1 || delay > maxDelay {
 			s.reportViolation("the first agreement took %v and reached round %d, expected at most %v and round 1", delay, s.ledger.highestRound, maxDelay)
 		}
+		return s.violation
+	})
+}
+
+// With f members stopped, the quorum needs a member that has received no dealing.
+func TestMemberWithoutDealingsCompletesTheFirstQuorum(t *testing.T) {
+	const downloadTime = 8 * time.Second
+	sim.RunSeeds(t, sim.SeedRange{Count: 2}, func(seed uint64, counters sim.Counters) error {
+		s := newBurnlessSimulation(seed, 13, counters)
+		members := s.drawMembers(s.faultLimit + 1)
+		slow := s.getNode(members[0])
+		slow.receivePartsUntil(downloadTime)
+		slow.losesParts = true
+		for _, member := range members[1:] {
+			s.After(0, s.getNode(member).takeOffline)
+		}
+		s.RunFor(ceremonyStart.Add(downloadTime - time.Second).Sub(s.Now()))
+		if _, isDecided := s.ledger.decisions[ceremony.StageDealings]; !isDecided {
+			s.reportViolation("the dealings are undecided before the end of the download")
+		}
+		prevote := statement{kind: ceremony.KindPrevote, stage: ceremony.StageReports, subject: sha256.Sum256(nil)}
+		if weight := s.ledger.sentWeights[prevote]; weight != s.quorum-1 {
+			s.reportViolation("%d members have prevoted in the second stage, expected all %d that have reported", weight, s.quorum-1)
+		}
+		s.requireSuccess()
 		return s.violation
 	})
 }

@@ -1,9 +1,13 @@
 package ceremonysim
 
 import (
+	"math/bits"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
+	"github.com/tuvara-chain/tuvara/internal/wire"
 )
 
 // wrongCuts sends honest members' dealings as parts and remainders with a changed byte, and as other members' parts. It does
@@ -70,5 +74,19 @@ var decoyPart = strategy{"decoy_part", func(a attack) {
 		for _, recipient := range a.drawMembers(a.drawMember()) {
 			a.sendMessages([]int{recipient}, a.cutPart(a.forgeSecondDealing(), recipient))
 		}
+	})
+}}
+
+// falseDealerBitmaps claims that the member's prevote lists other dealers. All attackers rotate the true bitmap alike.
+var falseDealerBitmaps = strategy{"false_dealer_bitmaps", func(a attack) {
+	a.frameRewriters = append(a.frameRewriters, func(frame *wire.CeremonyFrame) *wire.CeremonyFrame {
+		bitmap := frame.GetBatch().GetPrevotedDealers()
+		if len(bitmap) == 0 {
+			return frame
+		}
+		a.markReached(a.path)
+		changed := proto.CloneOf(frame)
+		changed.GetBatch().PrevotedDealers[0] = bits.RotateLeft8(bitmap[0], 1)
+		return changed
 	})
 }}
