@@ -105,7 +105,7 @@ func (c *Ceremony) NeedsBodies(frame *wire.CeremonyFrame) bool {
 // takeReadyTransfers adds due to the waiting transfers, and returns all of them unless the bodies are released. Beyond one
 // per member it drops them, and their recipients ask again.
 func (c *Ceremony) takeReadyTransfers(due []dissemination.Transfer) []dissemination.Transfer {
-	waiting := append(c.residency.transfers, due...)
+	waiting := slices.Concat(c.residency.transfers, due)
 	if c.HasReleasedBodies() {
 		c.residency.transfers = waiting[:min(len(waiting), c.parameters.memberCount)]
 		return nil
