@@ -88,16 +88,40 @@ func Sign(share dkg.Share, message []byte) Signature {
 
 // Verify checks a group signature against the group key, or a partial signature against a public share.
 func Verify(publicKey [48]byte, message []byte, signature Signature) error {
-	keyPoint, err := decodePublicKey(publicKey)
+	key, err := ParsePublicKey(publicKey)
 	if err != nil {
 		return err
 	}
+	return key.Verify(HashMessage(message), signature)
+}
+
+// HashedMessage is a message's point in G2. Computing it takes half of a signature's time, and a quarter of a verification's.
+type HashedMessage struct{ point bls.G2Affine }
+
+// HashMessage maps message, which comes from RoundMessage or UserMessage, to the curve.
+func HashMessage(message []byte) HashedMessage { return HashedMessage{hashToPoint(message)} }
+
+// PublicKey is a decoded group key or public share, for a caller that verifies many signatures.
+type PublicKey struct{ point bls.G1Affine }
+
+// ParsePublicKey fails unless publicKey is a compressed G1 point other than the identity.
+func ParsePublicKey(publicKey [48]byte) (*PublicKey, error) {
+	point, err := decodePublicKey(publicKey)
+	if err != nil {
+		return nil, err
+	}
+	return &PublicKey{point}, nil
+}
+
+// Verify is the function [Verify] without the decoding of the key and the hashing.
+func (k *PublicKey) Verify(message HashedMessage, signature Signature) error {
 	signaturePoint, err := decodeSignature(signature)
 	if err != nil {
 		return err
 	}
-	if !curve.IsSignature(keyPoint, hashToPoint(message), signaturePoint) {
-		return fmt.Errorf("signature does not match the message under public key %x", publicKey)
+	// The zero values of the two types would accept the identity as a signature.
+	if signaturePoint.IsInfinity() || !curve.IsSignature(k.point, message.point, signaturePoint) {
+		return fmt.Errorf("signature does not match the message under public key %x", k.point.Bytes())
 	}
 	return nil
 }

@@ -135,6 +135,15 @@ func FuzzVerify(f *testing.F) {
 	})
 }
 
+func TestZeroKeyAndMessageAcceptNoSignature(t *testing.T) {
+	identity := new(bls.G2Affine).Bytes()
+	for _, signature := range []Signature{identity, Sign(dkg.Share{1}, nil)} {
+		if new(PublicKey).Verify(HashedMessage{}, signature) == nil {
+			t.Errorf("signature %s is accepted", signature)
+		}
+	}
+}
+
 func BenchmarkOperations(b *testing.B) {
 	message := RoundMessage(1)
 	groupKey, partials := signWithCommittee(150, 52, message)
@@ -152,6 +161,15 @@ func BenchmarkOperations(b *testing.B) {
 	b.Run("Aggregate", func(b *testing.B) {
 		for b.Loop() {
 			if _, err := Aggregate(selected); err != nil {
+				b.Fatal(err)
+			}
+		}
+	})
+	b.Run("VerifyHashed", func(b *testing.B) {
+		key, _ := ParsePublicKey(groupKey)
+		hashed := HashMessage(message)
+		for b.Loop() {
+			if err := key.Verify(hashed, signature); err != nil {
 				b.Fatal(err)
 			}
 		}

@@ -32,11 +32,16 @@ type MemberSignature struct {
 // SignShares signs message under the shares with the indexes firstIndex, firstIndex+1 and so on. The shares have one hash
 // to the curve and one table in common.
 func SignShares(firstIndex int, shares []dkg.Share, message []byte) MemberSignature {
+	return HashMessage(message).SignShares(firstIndex, shares)
+}
+
+// SignShares is the function [SignShares] without the hashing.
+func (m HashedMessage) SignShares(firstIndex int, shares []dkg.Share) MemberSignature {
 	scalars := make([]secret.Scalar, len(shares))
 	for position, share := range shares {
 		scalars[position] = secret.ReduceScalar(share)
 	}
-	return MemberSignature{firstIndex: firstIndex, points: secret.SignPoint(hashToPoint(message), scalars...)}
+	return MemberSignature{firstIndex: firstIndex, points: secret.SignPoint(m.point, scalars...)}
 }
 
 // DecodeMemberSignature is the inverse of Encode. Take firstIndex and weight from the committee, not from the sender.

@@ -2,6 +2,7 @@ package beacon
 
 import (
 	"sync"
+	"sync/atomic"
 
 	bls "github.com/tuvara-chain/tuvara/beacon"
 	"github.com/tuvara-chain/tuvara/chain"
@@ -55,24 +56,47 @@ type blsKeys struct {
 	shares     []dkg.Share
 	// loadPublicShares is lazy, because only a relay or an invalid aggregate needs it.
 	loadPublicShares func() (*bls.PublicShares, error)
+	loadGroupKey     func() (*bls.PublicKey, error)
+	// hashedRounds is indexed by the round's remainder, so that signing a round also hashes it for its verification.
+	hashedRounds [hashedRoundCount]atomic.Pointer[hashedRound]
+}
+
+// hashedRoundCount covers the rounds in flight and the one that is signed ahead.
+const hashedRoundCount = 4
+
+type hashedRound struct {
+	round   uint64
+	message bls.HashedMessage
+}
+
+func (k *blsKeys) hashRound(round uint64) bls.HashedMessage {
+	slot := &k.hashedRounds[round%hashedRoundCount]
+	hashed := slot.Load()
+	if hashed == nil || hashed.round != round {
+		hashed = &hashedRound{round, bls.HashMessage(bls.RoundMessage(round))}
+		slot.Store(hashed)
+	}
+	return hashed.message
 }
 
 // NewBLSKeys returns the Keys of a success certificate. shares are those of self, or nil on a node that does not sign.
 func NewBLSKeys(announcement *chain.Announcement, certificate *chain.Certificate, self chain.ValidatorID, shares []dkg.Share) Keys {
-	commitments := certificate.Commitments
+	groupKey, commitments := certificate.GroupKey, certificate.Commitments
 	return &blsKeys{
-		groupKey: certificate.GroupKey, committee: committee.FromAnnouncement(announcement), encoding: selectEncoding(announcement),
+		groupKey: groupKey, committee: committee.FromAnnouncement(announcement), encoding: selectEncoding(announcement),
 		firstIndex: announcement.ShareIndex(self), shares: shares,
 		loadPublicShares: sync.OnceValues(func() (*bls.PublicShares, error) { return bls.ParsePublicShares(commitments) }),
+		loadGroupKey:     sync.OnceValues(func() (*bls.PublicKey, error) { return bls.ParsePublicKey(groupKey) }),
 	}
 }
 
 func (k *blsKeys) Sign(round uint64) []byte {
-	return bls.SignShares(k.firstIndex, k.shares, bls.RoundMessage(round)).Encode(k.encoding)
+	return k.hashRound(round).SignShares(k.firstIndex, k.shares).Encode(k.encoding)
 }
 
 func (k *blsKeys) Verify(round uint64, signature Signature) bool {
-	return bls.Verify(k.groupKey, bls.RoundMessage(round), signature) == nil
+	groupKey, err := k.loadGroupKey()
+	return err == nil && groupKey.Verify(k.hashRound(round), signature) == nil
 }
 
 func (k *blsKeys) VerifyRounds(rounds []SignedRound) bool {
