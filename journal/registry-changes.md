@@ -30,3 +30,20 @@ In a profile of the second step, the hash of 1.6 MB took 22%, gossip's tables 16
 The hash is linear by definition. The reconciler is linear too, because a chain hands it the whole registry.
 
 In the process that first wrote all validators, `/proc` accounts for 62 kB per change in place of 37. That is not traced; the device sees 38 kB in both cases.
+
+## The hash in buckets
+
+The table above kept `registry_hash` because clients compare it. But that comparison only saves a `PUT`, so two definitions cost time and never a wrong registry. The hash now covers
+256 buckets by the first byte of the ID, and `chain.RegistrySnapshot` keeps them, on the node and in the reconciler. A change copies and hashes 78 validators and 8 kB of bucket hashes.
+The reconciler finds the change by one comparison per validator in the chain's own order, and sorts nothing.
+
+| Three runs, alternating with the release | Node, ms | Reconciler, ms |
+|---|---|---|
+| Release | 168 to 177 | 25 to 28 |
+| Buckets | 5.8 to 6.2 | 2.8 to 3.1 |
+SMALLROW
+
+Still linear: the copy of the admitted IDs and gossip's tables, which are addressed by rank; and the reconciler's comparison and copy, because a chain hands it the whole registry.
+Validators that choose IDs with one first byte make the hash as slow as it was, and no slower.
+
+Not chosen: a sum or XOR of the validators' hashes, which is constant in time, but lets whoever registers many keys find two registries with one hash.

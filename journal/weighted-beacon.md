@@ -53,4 +53,4 @@ across a handover, without a violation. The cores were overloaded, so it gives n
 
 ## Not done
 
-Other ways to spread a round were not compared. The refund was derived from the constants, and not measured under a flood. Relayed frames get none.
+[Other ways to spread a round](regional-collectors.md) were compared later. The refund was derived from the constants, and not measured under a flood. Relayed frames get none.

@@ -30,15 +30,26 @@ func isSameRegion(first, second time.Duration) bool { return (first - second).Ab
 // the same connections have the same order.
 func (t *peerTable) rankCollectors(p *pendingRound, count int) []Route {
 	var ranked []rankedRoute
-	input := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(make([]byte, 0, sha256.BlockSize), p.Epoch), p.Round)
 	for index, member := range p.epoch.Announcement.Members {
 		if t.meshPeers[member.ID] || member.ID == t.Self {
-			digest := sha256.Sum256(append(input, member.ID[:]...))
-			route := Route{Peer: member.ID, IsMesh: true}
-			ranked = append(ranked, rankRoute(route, binary.BigEndian.Uint64(digest[:]), p.epoch.committee.GetWeight(index+1)))
+			ranked = append(ranked, rankMember(p, index))
 		}
 	}
 	return selectRanks(ranked, count)
+}
+
+func rankMember(p *pendingRound, index int) rankedRoute {
+	id := p.epoch.Announcement.Members[index].ID
+	input := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(make([]byte, 0, sha256.BlockSize), p.Epoch), p.Round)
+	digest := sha256.Sum256(append(input, id[:]...))
+	return rankRoute(Route{Peer: id, IsMesh: true}, binary.BigEndian.Uint64(digest[:]), p.epoch.committee.GetWeight(index+1))
+}
+
+// estimatePrecedingCount returns about how many members of the whole committee precede this one in the round's order. It
+// takes one hash. The result is too high with uneven weights, and below the number of members.
+func estimatePrecedingCount(p *pendingRound) float64 {
+	members := p.epoch.committee
+	return min(rankMember(p, p.epoch.position-1).rank*float64(members.GetTotalWeight()), float64(members.CountMembers()-1))
 }
 
 // isAmongCollectors reports whether this node is among the first count members in the round's order.

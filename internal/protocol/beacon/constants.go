@@ -73,6 +73,8 @@ const (
 	// highestRoundInterval is the time between two comparisons of an epoch's highest round, each with one link. It
 	// doubles after the epoch has retired.
 	highestRoundInterval = 2 * time.Second
+	// In each highestRoundInterval, sampledConnectionCount new mesh connections are asked for all that an epoch lacks.
+	sampledConnectionCount = 8
 	// catchUpDuration covers the comparison on a new link, and the verification of its replies, also on a busy node.
 	catchUpDuration = 2 * time.Second
 	// A stalled backfill compares maxComparedGapCount gaps with all links per gapScanInterval.

@@ -60,6 +60,7 @@ type epochState struct {
 	backfill           backfillState
 	copying            copyState
 	comparison         backoff
+	meshSample         connectionSample
 	gapScan            gapScanState
 	dials              dialState
 	gaps               gapRelayState

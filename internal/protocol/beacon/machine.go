@@ -336,9 +336,10 @@ func (m *Machine) HandleConnected(now timing.Instant, route Route) Output {
 		if route.IsMesh && e.positions[route.Peer] == 0 {
 			continue
 		}
-		m.requester.repeatRequests(e, route)
+		isSampled := !route.IsMesh || e.meshSample.admitConnection(now.Monotonic)
+		m.requester.repeatRequests(e, route, isSampled)
 		m.collector.repeatLinkRelays(e, route)
-		if e.needsComparison() {
+		if isSampled && e.needsComparison() {
 			m.backfiller.sendHighestRound(e, route)
 		}
 	}

@@ -260,3 +260,22 @@ func TestDamagedRoundStaysDueAndIsRequested(t *testing.T) {
 		t.Errorf("IsAbsent is %t, the mark is %d and isRequested is %t; expected true, %d and true", member.IsAbsent(key), mark, isRequested, key.Round)
 	}
 }
+
+func TestFewOfManyNewMeshConnectionsAreCompared(t *testing.T) {
+	member := newTestMember(chain.ChainPaced)
+	countComparisons := func(routes ...Route) (count int) {
+		for _, route := range routes {
+			for _, envelope := range member.HandleConnected(member.now, route).Messages {
+				if envelope.Message.Kind == KindHighestRound {
+					count++
+				}
+			}
+		}
+		return count
+	}
+	meshCount, linkCount := countComparisons(member.peers...), countComparisons(Route{Peer: member.peers[0].Peer, LinkID: 1})
+	member.now.Monotonic += highestRoundInterval
+	if laterCount := countComparisons(member.peers[0]); meshCount != sampledConnectionCount || linkCount != 1 || laterCount != 1 {
+		t.Errorf("the mesh, a link and a later connection got %d, %d and %d comparisons, expected %d, 1 and 1", meshCount, linkCount, laterCount, sampledConnectionCount)
+	}
+}

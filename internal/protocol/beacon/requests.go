@@ -120,7 +120,7 @@ func (r *requester) attemptRequest(e *epochState, b *backoff, rounds []uint64, p
 	e.updateReleaseMark(r.peers, *r.now)
 	asksAllMembers := b.attemptCount > 0 && r.canAskAllMembers(e, slices.Min(rounds), purpose)
 	if asksAllMembers && purpose == purposeCurrent {
-		asksAllMembers = r.peers.isAmongCollectors(e.pending[rounds[0]], (collectorCount+reserveCollectorCount)<<min(b.attemptCount, maxDoublingCount))
+		asksAllMembers = r.peers.isAmongCollectors(e.pending[rounds[0]], countAskingMembers(b.attemptCount))
 	}
 	if asksAllMembers && purpose == purposeBackfill {
 		if r.now.Monotonic < r.backfillLimiter.availableAt {
@@ -236,13 +236,48 @@ func (r *requester) isAwaited(p *pendingRound) bool {
 }
 
 // repeatRequests sends the open requests on a new route, so that a heal or a restart does not wait for their backoff.
-func (r *requester) repeatRequests(e *epochState, route Route) {
+// Unless the route is sampled, it gets only those for which this node collects partial signatures.
+func (r *requester) repeatRequests(e *epochState, route Route, isSampled bool) {
 	for _, round := range slices.Sorted(maps.Keys(e.pending)) {
-		if p := e.pending[round]; p.isRequested && (r.isAwaited(p) || slices.Contains(e.backfill.window, round)) {
+		p := e.pending[round]
+		isOpen := p.isRequested && (r.isAwaited(p) || slices.Contains(e.backfill.window, round))
+		if isOpen && (isSampled || r.needsEveryMember(p)) {
 			r.outbox.chargePeer(route.Peer, requestCost)
 			r.sendRequest(p, []Route{route})
 		}
 	}
+}
+
+// needsEveryMember judges a current round by the order of the whole committee, because a member that has just started is
+// first among its few connections.
+func (r *requester) needsEveryMember(p *pendingRound) bool {
+	switch {
+	case r.rounds.isFetching(p.Key):
+		return true
+	case p.timers == nil || p.isBackfilled() || !p.epoch.isMember():
+		return p.isRequestRepeated
+	}
+	return estimatePrecedingCount(p) < float64(countAskingMembers(max(p.timers.attemptCount-1, 0)))
+}
+
+// countAskingMembers returns how many members, the first in a current round's order, ask all others in an attempt.
+func countAskingMembers(attempt int) int {
+	return (collectorCount + reserveCollectorCount) << min(attempt, maxDoublingCount)
+}
+
+// connectionSample selects the first few of the mesh connections that open together, as after a start or a heal. Every
+// peer would give the same answers, for each retained epoch.
+type connectionSample struct {
+	count  int
+	endsAt time.Duration
+}
+
+func (s *connectionSample) admitConnection(now time.Duration) bool {
+	if now >= s.endsAt {
+		*s = connectionSample{endsAt: now + highestRoundInterval}
+	}
+	s.count++
+	return s.count <= sampledConnectionCount
 }
 
 // memberGate is the backoff that an epoch's requests to all members share, because each costs a frame per member. A new

@@ -40,6 +40,7 @@ func (c *setChange) applyTo(set *addresstable.Registry) bool {
 			added = added[1:]
 		}
 	}
-	*set = append(result, remaining...)
+	result = append(result, remaining...)
+	*set = result
 	return true
 }

@@ -53,6 +53,18 @@ func TestSmallCommitteeWithoutRegionsTakesOneHop(t *testing.T) {
 	w.requireBlockDelay(t, 20, 400*time.Millisecond, members, 40*time.Millisecond+localTime)
 }
 
+// Each member counts itself as a regional collector there. Without gossip links, only a collector's push is in time.
+func TestReserveCollectorsServeACommitteeWithoutRegions(t *testing.T) {
+	const reserveDelay, roundTrip = 250 * time.Millisecond, 80 * time.Millisecond
+	w := newWorld(1, sim.Counters{}, 40)
+	require.NoError(t, w.setTopology("uniform"))
+	for _, n := range w.nodes[27:] {
+		w.corruptNode(n, silence, time.Hour)
+	}
+	w.startChainPacedEpoch(w.nodes)
+	w.requireBlockDelay(t, 100, time.Second, w.nodes[:27], reserveDelay+roundTrip+localTime)
+}
+
 func TestShortcutsPassASilentParent(t *testing.T) {
 	w := newWorld(1, sim.Counters{}, 7)
 	reader, parent, neighbour, members := w.nodes[0], w.nodes[1], w.nodes[2], w.nodes[3:]
