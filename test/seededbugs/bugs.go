@@ -189,7 +189,7 @@ var bugs = []bug{
 	{"availability/sends_no_bitmap", ceremonyDirectory + "outbox.go", "= o.prevotedDealers", "= nil", "ceremonysim.TestMemberWithoutDealingsCompletesTheFirstQuorum"},
 	{"availability/trusts_f_bitmaps", ceremonyDirectory + "availability.go", "!wasTrue && a.claimWeights[claim] >", "!wasTrue && a.claimWeights[claim] >=", "ceremony.TestMissingDealingIsVotedForAfterFPlusOneBitmaps"},
 	{"availability/counts_repeated_bitmaps", ceremonyDirectory + "availability.go", " || !a.claimants.Add(sender)", "", "ceremony.TestMissingDealingIsVotedForAfterFPlusOneBitmaps"},
-	{"readiness/votes_before_any_report", ceremonyDirectory + "stage_rules.go", " || !r.transcript.hasMessage(KindReport, r.transcript.self)", "", "ceremony.TestOwnReportSufficesOnlyIf"},
+	{"readiness/votes_before_any_report", ceremonyDirectory + "stage_rules.go", "!slices.ContainsFunc(r.transcript.listByAuthor(KindReport, r.transcript.self), r.isValidItem)", "!r.dealings.isComplete()", "ceremony.TestOwnReportSufficesOnlyIf"},
 	{"readiness/votes_early_with_spare_members", ceremonyDirectory + "readiness.go", " && surplusWeight < lightestWeight", " && 0 < lightestWeight", "ceremony.TestOwnReportSufficesOnlyIf"},
 	{"agreement/split_needs_proposer", ceremonyDirectory + "parameters.go", "config.LastLeaderlessRound = 1", "", "ceremonysim.TestSplitOfRoundZeroIsHealedWithoutProposer"},
 	{"agreement/second_round_ignores_earlier_values", "internal/protocol/agreement/voting.go", "conditions.Now < a.computeFetchEnd() &&", "false &&", "agreement.TestSecondLeaderlessRoundAwaitsEarlierValues"},

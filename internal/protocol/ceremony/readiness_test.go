@@ -1,7 +1,6 @@
 package ceremony
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -140,28 +139,45 @@ func TestFailureDetectionOverlapsWithDownload(t *testing.T) {
 	f.expectReadinessAt(downloadTime + f.peers.getHopTime())
 }
 
+// newReportingFixture returns a member of 7 that has decided the dealings with runningCount voters, and its unfinished jobs.
+func newReportingFixture(t *testing.T, runningCount int) (f *fixture, jobs []VerifyJob) {
+	f = newVersionedFixture(t, 7, chain.ProtocolVersion3)
+	f.dealings.items.window = time.Minute
+	for dealer := 2; dealer <= f.memberCount; dealer++ {
+		jobs = append(jobs, f.deliverMessages(f.signRealDealing(dealer)).Jobs...)
+	}
+	for _, kind := range []Kind{KindPrevote, KindPrecommit} {
+		for voter := 2; voter <= runningCount; voter++ {
+			f.deliverMessages(f.signAs(voter, Message{Kind: kind, Stage: StageDealings, Subject: f.dealings.buildValue()}))
+		}
+	}
+	f.runUntil(testStart.Add(2 * failureTimeout))
+	return f, append(jobs, f.verification.buildJob(f.transcript.listByAuthor(KindDealing, f.self)[0]))
+}
+
 func TestOwnReportSufficesOnlyIfQuorumNeedsEveryRunningMember(t *testing.T) {
 	for runningCount, expected := range map[int]bool{5: true, 6: false} {
-		f := newVersionedFixture(t, 7, chain.ProtocolVersion3)
-		f.dealings.items.window = time.Minute
-		dealings := slices.Clone(f.transcript.listByAuthor(KindDealing, f.self))
-		var jobs []VerifyJob
-		for dealer := 2; dealer <= f.memberCount; dealer++ {
-			dealings = append(dealings, f.signRealDealing(dealer))
-			jobs = append(jobs, f.deliverMessages(dealings[dealer-1]).Jobs...)
-		}
-		for _, kind := range []Kind{KindPrevote, KindPrecommit} {
-			for voter := 2; voter <= runningCount; voter++ {
-				f.deliverMessages(f.signAs(voter, Message{Kind: kind, Stage: StageDealings, Subject: f.dealings.buildValue()}))
-			}
-		}
-		f.runUntil(testStart.Add(2 * failureTimeout))
+		f, jobs := newReportingFixture(t, runningCount)
 		if f.reports.items.isReady {
 			t.Fatal("isReady is true before the own report")
 		}
-		f.runJobs(append(jobs, f.verification.buildJob(dealings[0])))
+		f.runJobs(jobs)
 		if isReady := f.reports.items.isReady; isReady != expected || !f.guard.hasSigned(KindReport) {
 			t.Errorf("isReady is %t with %d running members, expected %t after the own report", isReady, runningCount, expected)
 		}
+	}
+}
+
+func TestAdoptedReportWithoutItsComplaintAllowsNoPrevote(t *testing.T) {
+	f, _ := newReportingFixture(t, 5)
+	f.deliverMessages(f.signAs(f.self, Message{Kind: KindReport, Subject: f.dealings.decision, Body: []byte{0, 7}}))
+	for member := 2; member <= 5; member++ {
+		f.finishSync(member)
+	}
+	if !f.guard.hasSigned(KindReport) || !f.guard.canSign(KindPrevote) {
+		t.Fatal("the member has not adopted its report, or has not caught up")
+	}
+	if f.transcript.hasStatement(KindPrevote, StageReports, 0, f.self) {
+		t.Error("the member has prevoted a value without the dealer that its report accuses")
 	}
 }

@@ -171,7 +171,8 @@ func (complaintRules) getEntryKind() Kind                             { return K
 func (complaintRules) permitsOmission(_, _ []*Message, _ uint32) bool { return false }
 
 func (r complaintRules) computeEarlyVoteTime() time.Duration {
-	if !r.dealings.isComplete() || !r.transcript.hasMessage(KindReport, r.transcript.self) {
+	// A member on an old disk can adopt its report before the complaints that go with it.
+	if !slices.ContainsFunc(r.transcript.listByAuthor(KindReport, r.transcript.self), r.isValidItem) {
 		return never
 	}
 	return r.computeGraceEnd()
