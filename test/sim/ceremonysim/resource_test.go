@@ -43,6 +43,7 @@ var loadScenarios = map[string]loadScenario{
 	"packet_loss_stop":     combineScenarios(useSeparateMachines, losePackets, stopThird),
 	"regions":              useSeparateMachines,
 	"power_loss":           combineScenarios(useSeparateMachines, cutPower),
+	"power_loss_slow":      combineScenarios(useSeparateMachines, limitCores(1.0/3), cutPower),
 	"closed_ports":         closePorts,
 	"closed_ports_slow":    combineScenarios(closePorts, shareCores(4)),
 }
@@ -59,8 +60,15 @@ func combineScenarios(scenarios ...loadScenario) loadScenario {
 func useSeparateMachines(s *simulation) {
 	const usableCoreFraction = 0.6
 	s.network.Conditions.ExtraDelay = sim.GetRegionDelay
-	for _, n := range s.nodes {
-		n.hardware.cores = sim.NewCores(s.Scheduler, usableCoreFraction)
+	limitCores(usableCoreFraction)(s)
+}
+
+// limitCores gives each member a fraction of a core of its own.
+func limitCores(fraction float64) loadScenario {
+	return func(s *simulation) {
+		for _, n := range s.nodes {
+			n.hardware.cores = sim.NewCores(s.Scheduler, fraction)
+		}
 	}
 }
 
