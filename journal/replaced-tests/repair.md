@@ -8,4 +8,4 @@
 | `TestOnePassFetchesMessagesThatDependOnLastPage`, `TestTwoPeersCannotWithholdMessageAlternately`, `TestRebuildIsCountedWhenDigestsMatch` | Each runs with summaries and with pages. The last requires at least the work of the rebuild instead of exactly that, and no longer checks `isDifferent`. | A reply's encoding counts too. A peer that lacks its share now always gets a pass. |
 | `TestNextProposerLearnsLockWithoutSync` | The network also drops the other members' precommits. The assertion is the same, and the seeded bug `ceremony/forwards_no_lock` still fails it. | A lock is now forwarded so early that round 0 decided, and there was no second proposal to check. |
 | The strategy `false_inventories` | It lies in a summary or in a page, at random. | |
-| `TestHonestProcessesAgreeOnKey/withheld_fetch_replies` | The malicious members also withhold their dealings. | In a full mesh no honest member fetched anything, so the strategy had no occasion to act. |
+| `TestHonestProcessesAgreeOnKey/withheld_fetch_replies` | The malicious members also withhold their dealings, besides their votes. | In a full mesh no honest member fetched anything, so the strategy had no occasion to act. |

@@ -26,7 +26,7 @@ var defaultStrategies = []string{"rogue_key", "false_complaint/wrong_shared_poin
 func addPrerequisites(name string) []string {
 	switch {
 	case name == "withheld_fetch_replies":
-		return []string{name, "withheld_votes"}
+		return []string{name, "withheld_votes", "withheld_dealing"}
 	case *versionFlag >= chain.ProtocolVersion2 && (strings.HasSuffix(name, "_proposer") || name == "padded_proposal"):
 		// Members propose only after their values have differed.
 		return []string{name, "alternating_dealings", "withheld_votes"}
