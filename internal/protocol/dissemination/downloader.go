@@ -43,6 +43,7 @@ type downloader struct {
 	// laggingCount is the number of deliveries in a row from sources that were far ahead.
 	laggingCount int
 	isVoting     bool
+	pauseEnd     timing.Deadline
 	// admittedCount is the number of dealings that the current event has added.
 	admittedCount int
 }
@@ -181,7 +182,6 @@ func (d *downloader) updatePhase(source *peer) {
 	}
 }
 
-// setVoting pauses the remainders once, for at most maxRemainderPause after the last part. The votes may yet need whole dealings.
 func (d *downloader) setVoting(isVoting bool) {
 	if isVoting && !d.isVoting && d.phase == fetchingRemainders {
 		d.setPhase(fetchingParts)
@@ -189,8 +189,16 @@ func (d *downloader) setVoting(isVoting bool) {
 	d.isVoting = isVoting
 }
 
-func (d *downloader) isPausingRemainders() bool {
-	return d.isVoting && d.now < d.progressAt+maxRemainderPause
+// resumeRemainders runs when no source offers a further part. While this member votes it first pauses, but only once and for
+// maxRemainderPause, because the votes may yet need whole dealings.
+func (d *downloader) resumeRemainders() {
+	if d.isVoting && !d.pauseEnd.IsArmed() {
+		d.pauseEnd.ArmBy(d.now + maxRemainderPause)
+	}
+	if !d.isVoting || d.pauseEnd.IsDue(d.now) {
+		d.setPhase(fetchingRemainders)
+		d.requestByDealer()
+	}
 }
 
 // releaseRequest returns a request's part of the window, and lets other sources be asked for its dealings.
@@ -290,10 +298,8 @@ func (d *downloader) advance(isActive bool) {
 	if isActive {
 		d.requestByDealer()
 	}
-	if isActive && d.phase == fetchingParts && d.partCount > 0 && d.window.hasRoom() && !d.isPausingRemainders() {
-		// No source offers a further part.
-		d.setPhase(fetchingRemainders)
-		d.requestByDealer()
+	if isActive && d.phase == fetchingParts && d.partCount > 0 && d.window.hasRoom() {
+		d.resumeRemainders()
 	}
 	d.requestByHash()
 }
@@ -382,7 +388,7 @@ func (d *downloader) addDeadlines(wake *timing.Deadline) {
 		wake.Merge(d.timer)
 	}
 	if d.phase == fetchingParts && d.isVoting {
-		wake.ArmByNext(d.now, d.progressAt+maxRemainderPause)
+		wake.ArmByNext(d.now, d.pauseEnd.GetTime())
 	}
 	if d.heldCount < len(d.PeerOrder) {
 		wake.Merge(d.pushTimer)

@@ -529,6 +529,11 @@ func TestRemaindersWaitForTheVotesButNotForEver(t *testing.T) {
 				f.deliver(f.takeRequests(2)[0])
 			}
 			f.wait(maxRemainderPause - time.Millisecond)
+			// A late dealing must not renew the pause.
+			f.runEvent(func() {
+				f.AddDealing(3)
+				f.HandleBatch(3, Batch{DealingCount: 1})
+			})
 			f.takeRequests()
 			resume(f)
 			if form := f.takeRequests(2)[0].form; form != FormRemainder {
