@@ -177,7 +177,10 @@ func TestWrongPartOrRemainderIsBlamedOnItsSender(t *testing.T) {
 		f.deliverMessages(valid)
 	}
 	vote := f.signAs(3, Message{Kind: KindPrevote, Stage: StageDealings, Body: f.cutDealing(dealing, f.self, FormPart).Body, Form: FormPart})
-	requireRefusal(f.cutDealing(dealing, f.self, FormPart), f.cutDealing(dealing, 7, FormPart), vote)
+	// The abridged dealing has the signed digest, and no ciphertext.
+	abridged := *dealing
+	abridged.Body = dkgtest.ExtractPart(f.session, 2, dealing.Body, f.self).Abridge()
+	requireRefusal(f.cutDealing(dealing, f.self, FormPart), f.cutDealing(dealing, 7, FormPart), vote, &abridged)
 	requireRefusal(f.cutDealing(dealing, f.self, FormRemainder))
 	if held := f.transcript.listByAuthor(KindDealing, 2); len(held) != 1 || !bytes.Equal(held[0].Body, dealing.Body) {
 		t.Errorf("the member holds %d dealings, expected the whole one", len(held))
@@ -223,6 +226,22 @@ func TestPartIsNoConflictUntilItIsWhole(t *testing.T) {
 	f.deliverMessages(first)
 	if verdicts := f.listVerdicts(); len(verdicts) != 1 || verdicts[0].Violation != verifier.ConflictingSignatures {
 		t.Errorf("the evidence proves %v, expected a conflict", verdicts)
+	}
+}
+
+// A peer can cut a part from the dealing that this member signed before it lost its disk.
+func TestPartOfOwnDealingIsNotAdmitted(t *testing.T) {
+	f := newPartFixture(t)
+	dealing := f.signRealDealing(f.self)
+	clear(f.records)
+	f.restart(testStart.Add(-time.Second))
+	own := dkgtest.ExtractPart(f.session, f.self, dealing.Body, f.self)
+	part := *dealing
+	part.Form = FormPart
+	part.Body = slices.Concat(own.PackHeader(), own.Opening())
+	f.deliverMessages(&part)
+	if f.transcript.byKey[dealing.Hash] != nil {
+		t.Error("the member holds a part of its own dealing, expected only the whole one that it signs")
 	}
 }
 
