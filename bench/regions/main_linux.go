@@ -98,7 +98,7 @@ func openDevice(ctx context.Context) (*os.File, error) {
 	}
 	return os.NewFile(uintptr(descriptor), deviceName), namespace.Root.RunIP(ctx,
 		fmt.Sprintf("link set %s up mtu %d txqueuelen %d", deviceName, packetSize, lineCapacity),
-		fmt.Sprintf("route add 127.0.0.0/8 dev %s table 100", deviceName),
+		fmt.Sprintf("route add 127.0.0.0/8 dev %s src 127.0.0.1 table 100", deviceName),
 		"rule add pref 100 lookup local",
 		"rule del pref 0",
 		fmt.Sprintf("rule add pref 1 iif lo ipproto tcp dport %d lookup 100", peerPort),
