@@ -19,6 +19,9 @@ const (
 	waveGrowth    = 4
 	// firstDealingWaveLength applies to dealings instead. The exchange asks one of those holders at a time.
 	firstDealingWaveLength = 8
+	// The lists of dealings that at most f members have prevoted may cost firstWaveSize and this part of the dealings' size.
+	// Each member can have a list of its own. They only end a split round early, because the dealings spread without them.
+	listBudgetDivisor = 32
 	// smallMessageSize is about the size of a report or a complaint.
 	smallMessageSize = 512
 )
@@ -30,6 +33,8 @@ type valueFetcher struct {
 	sources map[chain.Hash]*valueSources
 	// open holds the values of leaderless rounds that may need a request. Their voters require their entries of every later proposer.
 	open []*valueSources
+	// unsupportedSize is the size of the requested lists of dealings that at most f members had prevoted.
+	unsupportedSize int
 	wake timing.Deadline
 }
 
@@ -150,6 +155,10 @@ func (f *valueFetcher) requestValue(sources *valueSources, s *stageState, channe
 		return false
 	}
 	isForDealings := attempt.isForEntries && s.stage == StageDealings
+	isOptional := !attempt.isForEntries && s.stage == StageDealings && sources.isLeaderless && !s.agreement.IsSupported(sources.value)
+	if isOptional && f.unsupportedSize >= firstWaveSize+s.minEntryCounts[s.stage]*s.session.DealingSize()/listBudgetDivisor {
+		return false
+	}
 	waveEnd := attempt.waveEnd
 	if isForDealings && attempt.waveLength > 0 {
 		// While dealings arrive, the missing ones are late, and further holders would not make them earlier.
@@ -160,8 +169,9 @@ func (f *valueFetcher) requestValue(sources *valueSources, s *stageState, channe
 		return true
 	}
 	keys := s.listMissingKeys(sources.value)
+	replySize := s.estimateReplySize(attempt.isForEntries, len(keys))
 	if now >= waveEnd {
-		attempt.startWave(now+s.peers.getHopTime(), s.estimateReplySize(attempt.isForEntries, len(keys)))
+		attempt.startWave(now+s.peers.getHopTime(), replySize)
 	}
 	attempt.checkedCount = len(sources.holders)
 	if len(keys) == 0 {
@@ -178,6 +188,9 @@ func (f *valueFetcher) requestValue(sources *valueSources, s *stageState, channe
 		default:
 			// Only the values of a leaderless round have keys.
 			channels.sync.QueueUrgentPass(holder)
+		}
+		if isOptional {
+			f.unsupportedSize += replySize
 		}
 	}
 	f.wake.ArmByNext(now, attempt.waveEnd)

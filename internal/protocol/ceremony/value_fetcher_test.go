@@ -1,6 +1,7 @@
 package ceremony
 
 import (
+	"bytes"
 	"testing"
 
 	"github.com/tuvara-chain/tuvara/chain"
@@ -49,5 +50,31 @@ func TestLargeValueIsFetchedInGrowingWaves(t *testing.T) {
 			t.Errorf("wave %d asked %d voters, expected %d", wave, count, expected)
 		}
 		output = f.runUntil(f.clock.Wall.Add(f.peers.getHopTime()))
+	}
+}
+
+func TestListsOfSplitRoundAreBoundedUnlessSupported(t *testing.T) {
+	f := newVersionedFixture(t, 400, chain.ProtocolVersion2)
+	for member := 2; member <= f.memberCount; member++ {
+		f.sync.SetConnection(member, true)
+	}
+	countFetches := func(first, last int, selectValue func(voter int) chain.Hash) (count int) {
+		for voter := first; voter <= last; voter++ {
+			value := selectValue(voter)
+			for _, envelope := range f.deliverMessages(f.signAs(voter, Message{Kind: KindPrevote, Stage: StageDealings, Subject: value})).Envelopes {
+				if key := computeValueKey(StageDealings, value); bytes.Equal(envelope.Frame.GetFetchRequest().GetHashes(), key[:]) {
+					count++
+				}
+			}
+		}
+		return count
+	}
+	f.runUntil(testStart.Add(f.peers.getHopTime()))
+	count := countFetches(2, 201, func(voter int) chain.Hash { return chain.Hash{1, byte(voter)} })
+	if limit := f.session.DealingSize() / hashSize / 16; count == 0 || count > limit {
+		t.Errorf("fetched %d of 200 lists, expected 1 to %d, which are a sixteenth of the dealings' size", count, limit)
+	}
+	if count := countFetches(202, 202+f.announcement.FaultLimit(), func(int) chain.Hash { return chain.Hash{2} }); count == 0 {
+		t.Error("the list that f+1 members have prevoted was not fetched")
 	}
 }
