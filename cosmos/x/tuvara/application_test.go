@@ -3,10 +3,12 @@ package tuvara_test
 import (
 	"bytes"
 	"encoding/json"
+	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"strconv"
 	"sync/atomic"
@@ -15,10 +17,12 @@ import (
 
 	abci "github.com/cometbft/cometbft/abci/types"
 	cmttypes "github.com/cometbft/cometbft/types"
+	database "github.com/cosmos/cosmos-db"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	"github.com/cosmos/cosmos-sdk/types/tx"
 
 	"github.com/tuvara-chain/tuvara/api"
+	"github.com/tuvara-chain/tuvara/beacon"
 	"github.com/tuvara-chain/tuvara/chainstate"
 	"github.com/tuvara-chain/tuvara/cosmos/x/tuvara"
 	"github.com/tuvara-chain/tuvara/internal/chaintest"
@@ -156,5 +160,63 @@ func TestOnlyAnExactFirstTransactionIsAnInclusion(t *testing.T) {
 		if slices.ContainsFunc(response.TxResults, (*abci.ExecTxResult).IsOK) || node.readStatus().SettledHeight != 3 {
 			t.Errorf("%s: the results are %v, expected only failures and no value", name, response.TxResults)
 		}
+	}
+}
+
+// drawCorruptTransaction returns the honest inclusion with one change, before or after its encoding.
+func (n *testNode) drawCorruptTransaction(random *rand.Rand) []byte {
+	inclusion := n.buildHonestInclusion()
+	corrupt := func(data []byte) []byte {
+		if len(data) == 0 || random.IntN(4) == 0 {
+			return data[:random.IntN(len(data)+1)]
+		}
+		data[random.IntN(len(data))] ^= 1 << random.IntN(8)
+		return data
+	}
+	switch random.IntN(5) {
+	case 0:
+		return corrupt(n.encodeInclusion(inclusion))
+	case 1:
+		inclusion.Certificate = corrupt(inclusion.Certificate)
+	case 2:
+		random.Shuffle(len(inclusion.Rounds), reflect.Swapper(inclusion.Rounds))
+	case 3:
+		inclusion.Rounds = append(inclusion.Rounds[:random.IntN(len(inclusion.Rounds)+1)], corrupt(make([]byte, len(beacon.Signature{}))))
+	default:
+		if epoch := n.readStatus().Epochs[0]; epoch.Challenge != nil {
+			inclusion.ShareProof = &tuvara.ShareProof{
+				Epoch: epoch.Number, ChallengeHeight: epoch.Challenge.Height, ShareIndex: random.Uint32() >> random.IntN(33), Signatures: inclusion.Rounds,
+			}
+		}
+	}
+	return n.encodeInclusion(inclusion)
+}
+
+// One node also executes proposals that are then abandoned. The other sees only the final blocks, as in a block sync.
+func TestCorruptAndAbandonedProposalsLeaveNodesInAgreement(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	voter, follower := openNode(t, database.NewMemDB(), nil), openNode(t, database.NewMemDB(), nil)
+	follower.blockTime = voter.blockTime
+	for _, node := range []*testNode{voter, follower} {
+		node.initChain(node.buildGenesis(newTestParams(), unevenPowers), 1)
+		node.commitBlock(nil)
+		node.commitBlock(nil)
+	}
+	for range 60 {
+		final := follower.drawCorruptTransaction(random)
+		for range random.IntN(3) {
+			voter.proposeBlock(follower.drawCorruptTransaction(random))
+		}
+		if random.IntN(2) == 0 {
+			voter.proposeBlock(final)
+		}
+		actual, expected := voter.commitBlock(nil, final), follower.commitBlock(nil, final)
+		if !bytes.Equal(actual.AppHash, expected.AppHash) || !bytes.Equal(cmttypes.NewResults(actual.TxResults).Hash(), cmttypes.NewResults(expected.TxResults).Hash()) {
+			t.Fatalf("block %d gives the results %v, expected %v", voter.height, actual, expected)
+		}
+	}
+	voter.commitHonestBlocks(1)
+	if status := voter.readStatus(); status.SettledHeight != status.Height-1 || status.Spans[0].Epoch < 3 {
+		t.Errorf("block %d of %d has the last value, and epoch %d signs, expected the previous block and at least epoch 3", status.SettledHeight, status.Height, status.Spans[0].Epoch)
 	}
 }
