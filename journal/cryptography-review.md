@@ -1,7 +1,7 @@
 # Review of the new cryptography
 
 This review is model-made: by a model that wrote none of the code, and no audit. It covers what `dkg`, `beacon`, `internal/curve` and `internal/dkg`
-gained between commits 32be1b4 and b0a0f25, built with Go 1.27.3.
+gained between commits 32be1b4 and b0a0f25, built with Go 1.27.3. A [second review](#second-review-version-3-in-the-protocol) covers the later changes.
 
 **Result.** I found no wrong result, no forgery and no leak of a secret. The findings are two gaps in the tests, one unstated precondition, and three
 properties that a caller must know. No product code changed.
@@ -79,3 +79,47 @@ The beacon's combinations check each point's subgroup, and the cofactor clearing
 - The bounds 2^-40 and 2^-64 are derived, not measured. There is no formal proof of the assembly, or of secrecy against adaptive corruption.
 - Memcheck does not see instructions whose time depends on their operands, or speculation. Arm ran only under emulation, and nothing ran on macOS.
 - The code relies on gnark-crypto's representation of field elements and on its `ClearCofactor`. An importer can select a newer version, and only v0.21.0 was run.
+
+## Second review: version 3 in the protocol
+
+A model that wrote none of the code did this review too, in under an hour. It is no audit. It covers the cryptography and the safety rules that changed between commits 0d262b3
+and 3553d582, and the Cosmos SDK module. The first two points of the list above are settled: the ceremony's admission checks each digest's signature, and a dealing is agreed only if a
+member that is not faulty holds all of it.
+
+**Result.** No finding is open. I found no forgery, no leak of a secret, no way to frame a member, and no way to two keys.
+
+| | Finding | Action |
+|---|---|---|
+| 7 | The early prevote of stage 2 required only that the member's own report exists, while `spec/values.pml` requires a valid one. A member on an old disk adopts its report without the complaints, and prevoted a value without the dealer that it accused. Fewer than `t` honest members could then hold valid shares of a qualified dealing | Fixed in 88abff98; `TestAdoptedReportWithoutItsComplaintAllowsNoPrevote` failed before |
+| 8 | Every admitted dealing renewed the pause of the remainders. 50 faulty dealers with four dealings each prolonged it from 5 s to 13 minutes. A thin member could so reach `dealing_window` without the whole of a running dealer's dealing | Fixed by the author in 78a98f46; my test then ended the pause at its first check after 5 s |
+| 9 | Of 16 seeded bugs, three passed the ceremony's unit tests: an abridged dealing accepted as a whole one, a part of the own dealing, and a late complaint judged without the released body, which would frame its author | Each now fails a test |
+| 10 | `cosmos/go.mod` required a commit from before the bucketed registry hash, so a chain node sent the whole registry to a current sidecar on every pass | It requires a later one. No check notices a stale one |
+
+### What I checked
+
+| Subject | Argument | Experiment |
+|---|---|---|
+| Parts | A verdict reads the header and the recipient's ciphertexts, and the digest binds both. The tree's shape is fixed, so an opening has one encoding. A complaint's signature covers its opening and the dealing's hash, and the verifier recomputes the digest. Only whole dealings are served or cut | A second dealing sent to members that hold a part of the agreed one: all completed it, in 30 seeds |
+| Following `f+1` prevotes, also by bitmaps | The first honest prevote for a dealing cannot rest on `f+1` others, in any round. A bitmap counts once per authenticated sender, for the value of its own prevote, so `f+1` equal ones include a true one | 2,500 new seeds of the random scenarios in version 3, with 4 to 13 members; `spec/check` |
+| Leaderless round 1 | It obeys the lock. A member's own value only grows, except by the omissions that others accept too | The same |
+| The batch and its sum | The first window loses a factor of 6, which the digit size makes up, so two tests still err below 2^-40. The plain sum is exact, with torsion, and a subtotal's other dealings are subtracted. Only a separate check gives a complaint. Each dealing keeps its own job, which ends only after the full burn. The new table of the generator multiplies no secret | The tests of `dkg` and `curve` with 600 cases each, on AVX2 |
+| AVX2 | A high sum stays below 6.5 * 2^96, a column below 18 * 2^48, and `-1/p` has 34 bits, so only the intended operations round | 9.7 million products and differences against `math/big`, mostly of extreme limbs; 10.2 million with IFMA. All equal, and below `2p` |
+| Ed25519 with tables | It uses the integers of the standard equation and compares encodings, so torsion changes nothing | 251,284 signatures with torsion, non-canonical points and scalars, and extreme limbs: all verdicts are those of `crypto/ed25519`, 61,859 of them valid |
+| Regional collectors, G11 | They only add recipients to `sendPartial`. A signature made in advance enters a frame or an aggregate only behind `maySend` | A seeded bug in that guard fails a test |
+| Registry hash | Entries and bucket hashes have fixed sizes, so the encoding is injective | Two seeded bugs fail a test |
+| `POST /v1/node/sign` | Its bytes start with their own domain and a zero byte. The identity key's other messages have other domains, and those of TLS start with a space or with DER | It needs the API token |
+| The SDK module | An inclusion has one encoding and bounded work, and an invalid part changes nothing. Repeated encryption keys stop no announcement. A vote from a proposal that was not committed can be replayed, but only for the same timeout, as if it had been committed | `TestCorruptAndAbandonedProposalsLeaveNodesInAgreement`, also with 60 other seeds; the trial below |
+
+**The trial.** From the guide alone, a new application on SDK v0.55.2, outside the checkout and without a `replace` of Tuvara, needed 8 added or changed lines for the module, and 28 for a consumer
+that requests a seed in every block. Four validators with sidecars agreed on every block at the first attempt; one of them was wired without depinject. `verifier.VerifyRound` confirmed a value, and the handler's seed
+matched its formula. About 20 wrong inputs to the commands each gave an error that names the cause. The guide lacked how to verify a value, the order `ExportGenesis`, the gas of `prove-shares`, the
+authority of a chain without `x/gov`, and the Go version that v0.55.2 needs.
+
+### What stays unverified
+
+- With a short burn, one member that is not faulty may be the only holder of an agreed dealing until the others have its remainder, as G6 states. A dealer can arrange that on fast links too, by pushing parts.
+- A proposer that announces an epoch can try block times and replacement keys, and so choose among ceremony IDs. G12's probabilities exclude that; its worst case does not depend on it.
+- A member that proposes can include a share proof whose last signature is wrong, for free. That costs each node about 2.5 ms per seat, in that member's blocks only.
+- The AVX2 code assumes the default rounding mode, which only foreign code in the process can change.
+- Malicious proposals ran only against applications in one process, without CometBFT. The trial did not use v0.53 or an upgrade. I did not repeat the check under Valgrind, and did not review the transcript files' durability, the sync by bitmaps, or the transport.
+- `spec/follow.pml` has one round and equal weights, and no bitmaps.
