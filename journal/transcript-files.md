@@ -33,7 +33,7 @@ What remains: a power loss before the head is written back, followed by damage t
 | Before ec54258 | 3.56, 3.61, 3.70 | 278, 280, 276 |
 | With it | 3.29, 3.02, 3.45 | 265, 268, 264 |
 
-`test/powerloss` counts one sync per commit. RESTART
+`test/powerloss` counts one sync per commit.
 
 On separate machines at 512, writing takes 0.07 s of a member's 2.1 s, all of it in the kernel's page cache. Direct I/O would need an aligned copy, and was not tried.
 
@@ -43,4 +43,4 @@ On separate machines at 512, writing takes 0.07 s of a member's 2.1 s, all of it
 250 ms in the running process, of which a pause or a wait for a core uses one. The same meter replaced three sets of counters.
 
 Polling status, health and metrics four times a second during a ceremony of 1,000, the slowest replies took 0.48 to 0.54 s, and each about 10 ms of CPU time. The member's own
-dealing holds the runner's lock for 0.25 s, and twice that beside a busy thread. They now fall back to the last view after 0.2 s. POLL
+dealing holds the runner's lock for 0.25 s, and twice that beside a busy thread. They now fall back to the last view after 0.2 s.

@@ -292,6 +292,9 @@ func (c *Ceremony) computeWakeTime() timing.Deadline {
 			wake.ArmByNext(c.clock.Monotonic, c.clock.getRedialEnd())
 		}
 	}
+	if c.outcome.hasNewParticipants {
+		wake.ArmByNext(c.clock.Monotonic, c.stored.participantsAt)
+	}
 	if wake.GetTime() == never {
 		wake.Stop()
 	}

@@ -63,8 +63,8 @@ func newOutcome(parameters *parameters, transcript *transcript, own chain.Valida
 
 // takeChange reports whether the summary must be stored now. While the ceremony runs, its transcript records the
 // participants, so they alone cost no write.
-func (o *outcome) takeChange(hasEnded bool) bool {
-	if !o.isDirty && (!o.hasNewParticipants || !hasEnded) {
+func (o *outcome) takeChange(areParticipantsDue bool) bool {
+	if !o.isDirty && (!o.hasNewParticipants || !areParticipantsDue) {
 		return false
 	}
 	o.isDirty = false

@@ -1,6 +1,7 @@
 package ceremony
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 	"time"
@@ -57,5 +58,22 @@ func TestCancellationRecordsProgressOfRunningMember(t *testing.T) {
 	f.restart(testDeadline)
 	if progress := f.Status().ProgressAtEnd; !slices.Equal(progress, expected) {
 		t.Errorf("the progress is %+v, expected %+v", progress, expected)
+	}
+}
+
+func TestLateSignersShareOneSummary(t *testing.T) {
+	f := newFixtureOfSize(t, 13)
+	f.deliverFailure(2, 3, 4, 5, 6, 7, 8)
+	summaryCount := 0
+	for member := 9; member <= 13; member++ {
+		for _, record := range f.deliverMessages(f.signAs(member, Message{Kind: KindAbort})).Records {
+			if record.Key == summaryKey {
+				summaryCount++
+			}
+		}
+	}
+	f.runUntil(f.clock.Wall.Add(participantsInterval))
+	if isCurrent := bytes.Equal(f.records[summaryKey].Value, f.EncodeSummary().Value); summaryCount > 1 || !isCurrent {
+		t.Errorf("the signers caused %d summaries at once, and the last is current: %t; expected at most 1 and true", summaryCount, isCurrent)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -56,7 +57,12 @@ type storedState struct {
 	evidenceCount int
 	// summaryKey is that of the newest summary.
 	summaryKey string
+	// participantsAt is the monotonic time from which new participants alone cause another summary.
+	participantsAt time.Duration
 }
+
+// participantsInterval keeps the late third of the confirmations from storing the summary, with its commitments, once each.
+const participantsInterval = 100 * time.Millisecond
 
 // storeChanges adds the records of new evidence and of a changed summary to the output.
 func (c *Ceremony) storeChanges() {
@@ -73,8 +79,12 @@ func (c *Ceremony) storeChanges() {
 
 	// A reader that finds a certificate does not look for ProgressKey.
 	isMisplaced := c.Certificate() != nil && c.stored.summaryKey == ProgressKey
-	if !c.outcome.takeChange(c.State() != api.StateRunning) && !isMisplaced {
+	hasOnlyParticipants := !c.outcome.isDirty
+	if !c.outcome.takeChange(c.State() != api.StateRunning && c.clock.Monotonic >= c.stored.participantsAt) && !isMisplaced {
 		return
+	}
+	if hasOnlyParticipants {
+		c.stored.participantsAt = c.clock.Monotonic + participantsInterval
 	}
 	c.outcome.summary.Revision++
 	record := c.EncodeSummary()
