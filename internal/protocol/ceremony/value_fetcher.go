@@ -35,7 +35,7 @@ type valueFetcher struct {
 	open []*valueSources
 	// unsupportedSize is the size of the requested lists of dealings that at most f members had prevoted.
 	unsupportedSize int
-	wake timing.Deadline
+	wake            timing.Deadline
 }
 
 type valueSources struct {
