@@ -1,0 +1,12 @@
+# Tests that changed with the waits for members
+
+No test was removed, and no limit or seed changed.
+
+| Test | Change | Reason |
+|---|---|---|
+| `TestHiddenLocksFailNoLottery`, the three other tests of `requireNoFailedLottery`, `TestFirstLotteryWithHonestWinnerDecides`, `TestDecoyVotersDoNotHideWhatOneMemberRequires` | They also run version 3. | Its first lottery is round 2. |
+| `findProposer`, `countFailedLotteries`, `findFirstHonestWin` | They start at round 2 in version 3. | Round 1 has no proposer there. |
+| The inclusion check | It counts only whole dealings as held. | G6 now says so: a part proves nothing to other members. The new retrievability check covers the parts. |
+| `measurement.windowWait` | With threshold dealers it includes the workers' idle time within the dealing window. | Malicious dealers can always use that window. The excess, which the tests of threshold dealers limit, is unchanged. |
+| `TestClaimOfSilentSourceLapsesAndItsRetriesBackOff` | It expects an exact number of sources. | `CountSources` replaced `IsObtainable`. |
+| The seeded bug `prevotes_end_wait_for_healthy_dealer` | It has another line. | The code moved. |
