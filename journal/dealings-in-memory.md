@@ -16,6 +16,8 @@ equal runs, which hides gains of this size, so the allocations are the evidence 
 | ab5a00d: a finished ceremony drops its bodies | 3.42, 3.09, 3.68 to 3.15, 3.38, 3.12 | 240, 245, 253 to 202, 189, 200 | The same |
 | ee3ca01: a requested dealing is encoded with one copy | 3.33, 3.86, 3.11 to 3.89, 2.90, 2.91 | 191, 179, 191 to 193, 180, 178 | 130 MB less |
 
+Each confirmation after the certificate also encoded and stored the summary again, with its commitments: 28 MB per epoch at 2,000 members. They now share one write per 100 ms.
+
 Sharing has a cost that the first version missed: one kept body holds its whole frame, which a sender can pad. So a body is copied unless the kept ones fill seven eighths of their batch.
 
 ### How the state machine refers to a body on disk

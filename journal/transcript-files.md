@@ -33,7 +33,12 @@ What remains: a power loss before the head is written back, followed by damage t
 | Before ec54258 | 3.56, 3.61, 3.70 | 278, 280, 276 |
 | With it | 3.29, 3.02, 3.45 | 265, 268, 264 |
 
-`test/powerloss` counts one sync per commit.
+`test/powerloss` counts one sync per commit. After a restart at 1,000 the API replies in 0.15 s instead of 0.3, and the key takes 3.2 to 3.7 s instead of 4.4 to 4.6, with all
+other changes since 0d262b3. Loading takes 0.7 s of that, beside 1,000 handshakes on the same core; the repeated check of the digests is 0.1 s, and stays. Two such restarts on a shared disk
+took 25 and 55 s. It was saturated both times, and just after the second a bare sync took 0.2 to 0.6 s.
+
+Each commit extends the file. On an idle ext4 without a journal that sync took 0.6 ms, like an overwrite. With a journal it also waits for that; writing zeros ahead would
+avoid it, at twice the bytes, and was not measured.
 
 On separate machines at 512, writing takes 0.07 s of a member's 2.1 s, all of it in the kernel's page cache. Direct I/O would need an aligned copy, and was not tried.
 
@@ -43,4 +48,5 @@ On separate machines at 512, writing takes 0.07 s of a member's 2.1 s, all of it
 250 ms in the running process, of which a pause or a wait for a core uses one. The same meter replaced three sets of counters.
 
 Polling status, health and metrics four times a second during a ceremony of 1,000, the slowest replies took 0.48 to 0.54 s, and each about 10 ms of CPU time. The member's own
-dealing holds the runner's lock for 0.25 s, and twice that beside a busy thread. They now fall back to the last view after 0.2 s.
+dealing holds the runner's lock for 0.25 s, and twice that beside a busy thread. They now fall back to the last view after 0.2 s. That did not settle it:
+the slowest replies were then 0.38 to 0.83 s, against 0.43 to 1.08 s at 0d262b3. I did not trace the rest.
