@@ -73,3 +73,11 @@ committee; that was not measured at 150.
 The flood test records `FaultDuplicate` for the flooding member. A separate review of the checker found that this excuses
 only that member's conflicting messages other than dealings. It is one faulty member of four, so G3 still applies to the
 other three, as do G5 and the CPU, memory and disk limits.
+
+## Ten rounds a second
+
+[The figures](../docs/performance/network.md#rounds-on-real-processes) are from the second of two runs, at commit 0fb2711a. It verified 1,000 keys, 750 shares and 720,000 rounds, counted per node.
+Memory rose by 0.3 MiB in each of the last two windows of five minutes. All 25 epochs were still retained, so the run does not show where that ends.
+
+The first run had three cores, and a disk that other jobs saturated. It verified everything too, with 31 to 38 MiB, but its latency was not flat. In five ceremonies the members waited
+for the disk for 33 to 69% of the time, and their keys came 40 to 120 s after the adoption. The rounds of that time were up to 12 minutes late, probably because backfill gets only 1% of a core that is never idle.

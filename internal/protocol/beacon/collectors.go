@@ -45,6 +45,22 @@ func rankMember(p *pendingRound, index int) rankedRoute {
 	return rankRoute(Route{Peer: id, IsMesh: true}, binary.BigEndian.Uint64(digest[:]), p.epoch.committee.GetWeight(index+1))
 }
 
+// splitByRank divides routes to members into the first count in the round's order, and the others.
+func splitByRank(p *pendingRound, routes []Route, count int) (first, others []Route) {
+	switch {
+	case count == 0:
+		return nil, routes
+	case len(routes) <= count:
+		return routes, nil
+	}
+	ranked := make([]rankedRoute, len(routes))
+	for index, route := range routes {
+		ranked[index] = rankMember(p, p.epoch.positions[route.Peer]-1)
+	}
+	routes = selectRanks(ranked, len(ranked))
+	return routes[:count], routes[count:]
+}
+
 // estimatePrecedingCount returns about how many members of the whole committee precede this one in the round's order. It
 // takes one hash. The result is too high with uneven weights, and below the number of members.
 func estimatePrecedingCount(p *pendingRound) float64 {

@@ -279,3 +279,44 @@ func TestFewOfManyNewMeshConnectionsAreCompared(t *testing.T) {
 		t.Errorf("the mesh, a link and a later connection got %d, %d and %d comparisons, expected %d, 1 and 1", meshCount, linkCount, laterCount, sampledConnectionCount)
 	}
 }
+
+func TestOnlyTheFirstMembersInTheOrderAreAskedForRelays(t *testing.T) {
+	member := newTestMember(chain.ChainPaced)
+	for _, route := range member.peers[:100] {
+		member.HandleConnected(member.now, route)
+	}
+	p := member.rounds.epochs[0].openRound(1, 0)
+	p.relay.isRequested = true
+	member.requester.sendRequest(p, slices.Clone(member.peers[:100]), countAskingMembers(1))
+	var relays, others []Route
+	for _, envelope := range member.outbox.takeOutput().Messages {
+		if envelope.Message.Unconnected != nil {
+			relays = append(relays, envelope.Routes...)
+		} else {
+			others = append(others, envelope.Routes...)
+		}
+	}
+	isSelf := func(route Route) bool { return route.Peer == member.Machine.peers.Self }
+	expected := slices.DeleteFunc(member.Machine.peers.rankCollectors(p, 25), isSelf)[:24]
+	if !slices.Equal(relays, expected) || len(others) != 76 {
+		t.Errorf("%d members are asked for relays and %d are not, expected the first 24 in the order and 76", len(relays), len(others))
+	}
+}
+
+func TestOverloadedMemberAsksFewMembersOnBehalfOfAPeer(t *testing.T) {
+	for lag, expectedRoundCount := range map[time.Duration]int{0: 20, maxSlowdown * normalLag: 1} {
+		member := newTestMember(chain.ChainPaced)
+		for _, route := range member.peers {
+			member.HandleConnected(member.now, route)
+		}
+		member.ReleaseRound(member.now, Key{1, 20})
+		member.load.meanLag = lag
+		for round := range uint64(20) {
+			everyone := new(big.Int).Sub(new(big.Int).Lsh(big.NewInt(1), 151), big.NewInt(1))
+			member.HandleMessage(member.now, member.peers[0], Message{Key: Key{1, round + 1}, Kind: KindRequest, IsUrgent: true, Unconnected: everyone})
+		}
+		if count := int(member.GetCounters().Requests); count != expectedRoundCount*len(member.peers) {
+			t.Errorf("with a lag of %s the member sent %d requests, expected those of %d rounds", lag, count, expectedRoundCount)
+		}
+	}
+}

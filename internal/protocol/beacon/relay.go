@@ -111,7 +111,9 @@ func (c *collector) startRelay(p *pendingRound, from Route, missing *big.Int) {
 		}
 	}
 	c.rounds.queueJob(p)
-	if len(routes) == 0 {
+	// These requests are fallbacks too. The subscriber's next attempt repeats those that the load forbids now.
+	level := e.computePriority(p.Round, p.isUrgent)
+	if len(routes) == 0 || p.mayComplete() || c.load.computeSendTime(c.now.Monotonic, 0, level) > c.now.Monotonic {
 		return
 	}
 	if !e.isCurrent(p.Round) {
@@ -120,6 +122,7 @@ func (c *collector) startRelay(p *pendingRound, from Route, missing *big.Int) {
 		}
 		c.delegationLimiter.consumeRounds(c.now.Monotonic, 1, len(c.peers.meshPeers))
 	}
+	c.load.recordFrames(level, len(routes))
 	relay.askedMembers.Or(&relay.askedMembers, &asked)
 	c.outbox.counters.Requests += uint64(len(routes))
 	c.outbox.sendMessage(routes, Message{Key: p.Key, Kind: KindRequest, IsUrgent: p.isUrgent})

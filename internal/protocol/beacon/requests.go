@@ -167,7 +167,7 @@ func (r *requester) attemptRequest(e *epochState, b *backoff, rounds []uint64, p
 		p.isRequestRepeated = p.isRequestRepeated || b.attemptCount > 0
 		p.isUrgent = p.isUrgent || purpose != purposeBackfill
 		p.relay.isRequested = p.relay.isRequested || needsRelays
-		frameCount := r.sendRequest(p, slices.Clone(routes))
+		frameCount := r.sendRequest(p, slices.Clone(routes), countAskingMembers(b.attemptCount))
 		if isLoadLimited(purpose, b.attemptCount) {
 			r.load.recordFrames(purposePriorities[purpose], frameCount)
 		}
@@ -210,8 +210,9 @@ func (r *requester) dialMembers(e *epochState, count int) {
 	e.dials.addPeers(r.now.Monotonic, r.peers.drawMembers(e, r.peers.listMembers(e, false), count))
 }
 
-// sendRequest modifies routes, and returns the number of sent frames.
-func (r *requester) sendRequest(p *pendingRound, routes []Route) int {
+// sendRequest modifies routes, and returns the number of sent frames. It asks at most relayCount members for relays, because
+// each then asks all that this node names. They are the first in the round's order, so different askers select the same.
+func (r *requester) sendRequest(p *pendingRound, routes []Route, relayCount int) int {
 	// Candidates that arrived early are still unverified if the clock has stepped past their round.
 	r.rounds.queueJob(p)
 	// A further reply would not shorten the wait for the CPU.
@@ -223,10 +224,16 @@ func (r *requester) sendRequest(p *pendingRound, routes []Route) int {
 	frameCount := len(routes)
 	r.outbox.counters.Requests += uint64(frameCount)
 	r.outbox.sendMessage(slices.DeleteFunc(slices.Clone(routes), func(route Route) bool { return route.IsMesh }), message)
-	if p.relay.isRequested {
-		message.Unconnected = r.peers.findUnconnectedMembers(p.epoch)
+	routes = slices.DeleteFunc(routes, func(route Route) bool { return !route.IsMesh })
+	if !p.relay.isRequested {
+		relayCount = 0
 	}
-	r.outbox.sendMessage(slices.DeleteFunc(routes, func(route Route) bool { return !route.IsMesh }), message)
+	relays, others := splitByRank(p, routes, relayCount)
+	r.outbox.sendMessage(others, message)
+	if len(relays) > 0 {
+		message.Unconnected = r.peers.findUnconnectedMembers(p.epoch)
+		r.outbox.sendMessage(relays, message)
+	}
 	return frameCount
 }
 
@@ -241,9 +248,13 @@ func (r *requester) repeatRequests(e *epochState, route Route, isSampled bool) {
 	for _, round := range slices.Sorted(maps.Keys(e.pending)) {
 		p := e.pending[round]
 		isOpen := p.isRequested && (r.isAwaited(p) || slices.Contains(e.backfill.window, round))
-		if isOpen && (isSampled || r.needsEveryMember(p)) {
+		switch {
+		case isOpen && isSampled:
 			r.outbox.chargePeer(route.Peer, requestCost)
-			r.sendRequest(p, []Route{route})
+			r.sendRequest(p, []Route{route}, 1)
+		case isOpen && !p.mayComplete() && r.needsEveryMember(p):
+			r.outbox.chargePeer(route.Peer, requestCost)
+			r.sendRequest(p, []Route{route}, 0)
 		}
 	}
 }
