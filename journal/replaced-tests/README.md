@@ -69,3 +69,31 @@ Also model-made, by a reviewer that wrote none of these changes. It read them at
 | `spec/failover.pml` | `oneDirectoryVotes` is stricter. `voterKeepsVote` is weaker only for the later directory, once it has seen an earlier record; that is the new rule. |
 
 I did not read the changed attack strategies of `ceremonysim`, or the fixtures of `chainstate` and the reference chain.
+
+## Third review
+
+Also model-made. The reviewer wrote none of these changes, except the last row's. It read every changed or removed line of the tests and CI steps from 0d262b3 to e5f67672, and ran no old test.
+The lists are [agree](agree.md), [cost](cost.md), [operators](operators.md), [repair](repair.md), [rounds](rounds.md), [slices](slices.md), [spread](spread.md) and [transport](transport.md).
+The earlier list of the name `rounds.md` is now [round-files.md](round-files.md).
+
+Two names of `Test` functions are gone, and both are listed with a successor. No seeded bug or mutation of a model is gone. The listed changes are as strict as before, or follow a replaced rule, with these remarks.
+
+| Listed change | Judgement |
+|---|---|
+| `measurement.windowWait` | Weaker with threshold dealers: the delay that is compared with G12 no longer includes idle time within `dealing_window`. G12 allows that window. |
+| The inclusion check counts only whole dealings | Weaker for members with parts, as G6 now is. |
+| `TestNextProposerLearnsLockWithoutSync` and `withheld_fetch_replies` | Both changed after a failure, because their situation no longer arose. They add a fault and keep their assertions. |
+| The expected failures K16 and ends-16 | Stricter: a fix must now pass 16 and 100 seeds. |
+| `TestFramesAreClassifiedByTheirPayload` | It lost the case of a pushed dealing. |
+
+These changes were in no list.
+
+| Change | Judgement |
+|---|---|
+| `meshsim` allows two more dials for each peer beyond 1,000 | It follows the new rule of the dial budget, and is the same up to 1,000 peers. |
+| A stalled stream in `ceremonysim` closes after `ReceiveTimeout` instead of `AcknowledgementTimeout` | It follows the transport's new rule, so the tests under load see fewer closed connections. |
+| `TestUnansweredValueIsFetchedFromMoreThanFaultLimitVoters` only moved | Its rule, `f+1` voters within one hop, holds only for small lists now: `TestLargeValueIsFetchedInGrowingWaves` needs four hops for 75 of 134 voters at 400 members. The manual still promised one hop, and is corrected. No test checks G12 with silent voters at that size. |
+| `ceremonysim` has further strategies in all versions | Each seed of versions 1 and 2 has another scenario too. |
+| `TestMemberGetsBothKeysAmongScriptedPeers` runs version 3 | The benchmark's version 2 has no test. |
+| `.ci/steps/55-vulnerabilities` accepts GO-2026-5932 | Only in the new module `cosmos`, and only if it is the one finding. |
+| `TestOwnReportSufficesOnlyIfQuorumNeedsEveryRunningMember` shares its setup with a new test | The assertions are the same. |
