@@ -55,5 +55,26 @@ power now fails when half of the dealings are read, and a member gets 60% of its
 | Key | 25.2 s at the median, and 26.5 s for the last | 21.4 s at the median, and 21.8 s for the last |
 
 **The simulation shows the clock queries exhausting the budgets, but not the collapse.** Frames waited one second longer in every second, until the catch-ups ended and the queries with them.
-A simulated catch-up takes about 10 s, and a [real one](time-after-the-deletions.md) several times as long, so real members reach the rounds of queries that go to all peers. That explanation is not
-tested. The next attempt should give each member about a third of a core, and expect over an hour per run.
+A simulated catch-up takes about 10 s, and a [real one](time-after-the-deletions.md) several times as long, so real members may reach the rounds of queries that go to all peers.
+
+### On a third of a core
+
+The next attempt gave each member a third of a core, and also charged it for signing and checking clock readings, which the model had omitted. The nodes start again 5 to 7 s after
+`ceremony_start`. Protocol version 2, seed 0, one run each.
+
+| | The release's rules: `bench/releaserules/simulation.patch` | The new rules and repair (da8bfb68) |
+|---|---|---|
+| Members still catching up after 11 s and 24 s | 1,000 and 1,000 | 0 and 0 |
+| Frames sent per member after 24 s | 37,464 | 12,063 |
+| Unread bytes per member after 14, 19 and 24 s | 10, 16 and 19 MB | 1.2 MB, 0 and 0 |
+| Longest wait of a frame after 14, 19 and 24 s | 6.9, 11.8 and 16.4 s | 3.1 s, from before the power loss |
+| Connections closed per member | 2, from 23 s on | 0 |
+| Key | None when the run was stopped at 24 s | 32.0 s at the median, and 32.3 s for the last |
+
+```sh
+go test -tags e2e ./test/sim/ceremonysim -v -timeout 0 -run 'MeasureLoad/power_loss_slow' -sim.version 2 -sim.load-size 1000    # with the patch: power_loss, and no version
+```
+
+On the release's rules no member caught up, each frame waited longer than the one before, and connections began to time out, as in the real collapse. **But the run does not show that this lasts.**
+The unread frames are in the simulator's memory, which reached 68 GiB after 73 minutes, so I stopped it. The run with 60% of a core had the same growth and recovered after 14 to 17 s,
+which would be about 21 to 27 s here. A run to 60 s needs the unread frames kept in their encoded form, or a larger machine.
