@@ -379,9 +379,14 @@ func TestBusySourceServesLeastServedPeerFirstAndRefusesTheRest(t *testing.T) {
 	for _, member := range listRange(21, 20+sampleCount) {
 		f.receiveStatus(member, &wire.DealingStatus{QueueDelay: proto.Uint32(uint32(targetQueueDelay.Microseconds()))})
 	}
+	f.receiveStatus(2, &wire.DealingStatus{IsAcknowledgement: true})
+	f.receiveRequest(7, false, 9)
+	f.receiveRequest(8, false, 9)
 	f.receiveRequest(2, false, 9)
 	f.receiveRequest(6, false, 9)
-	f.receiveStatus(3, &wire.DealingStatus{IsAcknowledgement: true})
+	for _, member := range []int{3, 4} {
+		f.receiveStatus(member, &wire.DealingStatus{IsAcknowledgement: true})
+	}
 	if f.countServed(2) != 1 || f.countServed(6) != 1 {
 		t.Fatalf("members 2 and 6 got %d and %d dealings, expected 1 each", f.countServed(2), f.countServed(6))
 	}
@@ -389,6 +394,18 @@ func TestBusySourceServesLeastServedPeerFirstAndRefusesTheRest(t *testing.T) {
 	f.wait(maxUploadWait)
 	if len(f.transfers) != 1 || f.transfers[0].Recipients[0] != 2 || len(f.transfers[0].Dealers) != 0 {
 		t.Errorf("transfers are %v, expected an empty one to member 2", f.transfers)
+	}
+}
+
+func TestPeerThatOwesAcknowledgementGetsOnlyHalfOfTheWindow(t *testing.T) {
+	f := newFixture(t, pullMemberCount)
+	f.hold(9)
+	f.receiveRequest(2, false, 9)
+	f.receiveRequest(3, false, 9)
+	f.receiveRequest(2, false, 9)
+	f.receiveRequest(4, false, 9)
+	if f.countServed(2) != 1 || f.countServed(4) != 1 {
+		t.Errorf("members 2 and 4 got %d and %d dealings, expected 1 each", f.countServed(2), f.countServed(4))
 	}
 }
 

@@ -23,8 +23,10 @@ type recipientState struct {
 	queuedUpload, sentUpload *upload
 	acknowledgedSize         int
 	// servedUntil is when the peer's allowance is full again. It outlasts the connection.
-	servedUntil    time.Duration
-	hasPendingPush bool
+	servedUntil time.Duration
+	// owesAcknowledgement outlasts the timeout of sentUpload.
+	owesAcknowledgement bool
+	hasPendingPush      bool
 }
 
 // upload is the answer to a request, or with the fetchID 0 a push.
@@ -72,6 +74,11 @@ func (u *uploader) publish() {
 // queueUpload replaces what is queued for a peer.
 func (u *uploader) queueUpload(next *upload) {
 	u.removeQueued(next.peer)
+	if next.peer.owesAcknowledgement && 2*u.window.usedSize >= u.window.size {
+		// Such a peer holds its part of the window until the timeout.
+		u.refuseUpload(next)
+		return
+	}
 	next.startedAt = u.now
 	next.peer.queuedUpload = next
 	u.queued = append(u.queued, next)
@@ -86,6 +93,7 @@ func (u *uploader) removeQueued(p *peer) {
 
 func (u *uploader) handleAcknowledgement(p *peer) {
 	p.hasPendingPush = false
+	p.owesAcknowledgement = false
 	if sent := p.sentUpload; sent != nil {
 		p.acknowledgedSize += u.getSize(sent)
 		u.window.latencies.add(u.now - sent.startedAt)
@@ -121,10 +129,13 @@ func (u *uploader) advance() {
 		u.startUpload(slices.MinFunc(u.queued, func(a, b *upload) int { return cmp.Compare(u.getServedAhead(a.peer), u.getServedAhead(b.peer)) }))
 	}
 	for len(u.queued) > 0 && u.now >= u.getRefusalTime() {
-		refused := u.queued[0]
-		refused.dealers = nil
-		u.startUpload(refused)
+		u.refuseUpload(u.queued[0])
 	}
+}
+
+func (u *uploader) refuseUpload(refused *upload) {
+	refused.dealers = nil
+	u.startUpload(refused)
 }
 
 func (u *uploader) getRefusalTime() time.Duration {
@@ -175,6 +186,7 @@ func (u *uploader) addSent(next *upload) {
 	u.removeSent(p)
 	next.startedAt = u.now
 	p.sentUpload = next
+	p.owesAcknowledgement = next.fetchID != 0
 	u.totalServedCount += len(next.dealers)
 	p.servedUntil = max(p.servedUntil, u.now) + time.Duration(len(next.dealers))*u.computeAllowanceTime(next.form)
 	u.sent = append(u.sent, next)
