@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/transcriptsync"
@@ -146,5 +147,23 @@ func TestLockedMemberSyncsWithProposerOfAnotherValue(t *testing.T) {
 	f.sync.Advance(noSync)
 	if envelopes := f.takeOutput().Envelopes; len(envelopes) != 1 || envelopes[0].Frame.GetInventoryRequest() == nil {
 		t.Errorf("the member sent %v, expected an inventory request to proposer %d", envelopes, other.Author)
+	}
+}
+
+func TestOnlyUnfinishedCeremonyCatchesUpAtOnceAfterRestart(t *testing.T) {
+	const memberCount = 100
+	for _, isFinished := range []bool{false, true} {
+		f := newVersionedFixture(t, memberCount, chain.ProtocolVersion2)
+		f.restart(testStart.Add(time.Second))
+		if isFinished {
+			f.outcome.summary.Share = make([]byte, shareSize)
+			f.adoptCertificate(&chain.Certificate{Outcome: chain.OutcomeSuccess})
+		}
+		for member := 2; member <= memberCount; member++ {
+			f.finishSync(member)
+		}
+		if synced := f.sync.GetSynced(); synced.ExceedsFaultLimit() == isFinished || synced.CountMembers() == 0 {
+			t.Errorf("synced with %d members at once; isFinished: %t", synced.CountMembers(), isFinished)
+		}
 	}
 }

@@ -54,8 +54,8 @@ func (c *Ceremony) newSyncer() *transcriptsync.Syncer {
 		LacksAuthor: func(subgroup transcriptsync.Subgroup, author int) bool {
 			return c.admission.lacksAuthor(syncGroups[subgroup.Group], subgroup.Round, author)
 		},
-		NeedsAllPeers: c.needsAllPeers,
-		NeedsShare:    c.NeedsShare,
+		NeedsMorePeers: c.needsMorePeers,
+		NeedsShare:     c.NeedsShare,
 		Send: func(member int, frame *wire.CeremonyFrame) {
 			isPage := frame.GetInventory() != nil && !frame.GetInventory().GetIsSummary()
 			// A request reveals no signature, so it need not wait for a commit.
@@ -94,10 +94,18 @@ func (c *Ceremony) selectNeed(group messageGroup) transcriptsync.Need {
 	return need
 }
 
-// needsAllPeers holds while a rule counts the synced members beyond f+1: for an abort, for a first directory's vote, and
-// for the record of the progress at the end.
-func (c *Ceremony) needsAllPeers() bool {
-	return c.guard.abortCheck.step != abortNotDue || c.guard.getRole() == roleUndecided || (c.hasEndedWithoutKey() && !c.HasProgressAtEnd())
+// needsMorePeers holds while a rule counts the synced members. A catch-up and the permission to abort need f+1. An abort, a
+// first directory's vote and the record of the progress at the end need more.
+func (c *Ceremony) needsMorePeers() bool {
+	if c.hasEndedWithoutKey() && !c.HasProgressAtEnd() {
+		return true
+	}
+	return !c.isFinished() && (!c.sync.GetSynced().ExceedsFaultLimit() || c.guard.abortCheck.step != abortNotDue || c.guard.getRole() == roleUndecided)
+}
+
+// isFinished reports whether this member has nothing left to obtain or sign.
+func (c *Ceremony) isFinished() bool {
+	return c.Certificate() != nil && !c.isObtainingShare() && !c.publisher.hasUnsignedReveal
 }
 
 // invalidateSyncGroups takes a message that has entered the transcript.
@@ -146,7 +154,7 @@ func (c *Ceremony) answerFetch(sender int, request *wire.FetchRequest) (time.Dur
 }
 
 func (c *Ceremony) selectSyncRate() transcriptsync.Rate {
-	isFinished := c.Certificate() != nil && !c.isObtainingShare() && !c.publisher.hasUnsignedReveal
+	isFinished := c.isFinished()
 	isBurning := c.dealings.isComplete() && len(c.verification.inFlight) > 0 && !c.guard.isCatchingUp()
 	switch {
 	case c.guard.isStandby || (isFinished && (c.isRetired || c.isShareDeferred)):

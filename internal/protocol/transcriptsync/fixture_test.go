@@ -88,9 +88,9 @@ func newTestMember(t testing.TB, memberCount int, messages []testMessage) *testM
 		LacksAuthor: func(subgroup Subgroup, author int) bool {
 			return !m.heldAuthors[key{subgroup: subgroup, author: author}]
 		},
-		NeedsAllPeers: func() bool { return m.needsAllPeers },
-		NeedsShare:    func() bool { return false },
-		Send:          func(member int, frame *wire.CeremonyFrame) { m.sent = append(m.sent, sentFrame{member, frame}) },
+		NeedsMorePeers: func() bool { return m.needsAllPeers || !m.GetSynced().ExceedsFaultLimit() },
+		NeedsShare:     func() bool { return false },
+		Send:           func(member int, frame *wire.CeremonyFrame) { m.sent = append(m.sent, sentFrame{member, frame}) },
 	}
 	for member := 1; member <= memberCount; member++ {
 		config.PeerOrder = append(config.PeerOrder, member)

@@ -55,8 +55,8 @@ type Config struct {
 	// IsMissing reports whether a message is worth fetching, and LacksAuthor whether an author's messages in a subgroup are.
 	IsMissing   func(chain.Hash) bool
 	LacksAuthor func(subgroup Subgroup, author int) bool
-	// NeedsAllPeers reports whether this member waits for passes with more peers than the weight f+1, which it always needs.
-	NeedsAllPeers func() bool
+	// NeedsMorePeers reports whether a rule waits for GetSynced to grow.
+	NeedsMorePeers func() bool
 	// NeedsShare returns the value of InventoryRequest.needs_share.
 	NeedsShare func() bool
 	Send       func(member int, frame *wire.CeremonyFrame)
@@ -323,17 +323,14 @@ func (s *Syncer) selectPeriodicPeer() int {
 	return s.config.PeerOrder[s.orderIndex]
 }
 
-func (s *Syncer) needsMorePeers() bool {
-	return !s.synced.ExceedsFaultLimit() || s.config.NeedsAllPeers()
-}
-
 func (s *Syncer) addCredit() {
 	if s.now < s.nextCreditAt {
 		return
 	}
 	intervalCount := 1 + int(min((s.now-s.nextCreditAt)/creditInterval, creditBurst))
 	s.retryCredit = min(creditBurst, s.retryCredit+intervalCount*backgroundCredit)
-	if s.passCredit < creditBurst || !s.needsMorePeers() {
+	// The credit of finished passes may exceed creditBurst for as long as it is needed.
+	if s.passCredit < creditBurst || !s.config.NeedsMorePeers() {
 		s.passCredit = min(creditBurst, s.passCredit+intervalCount*backgroundCredit)
 	}
 	s.passCredit = min(s.passCredit, passWindow)
@@ -379,7 +376,7 @@ func (s *Syncer) startPass(p *peer) {
 func (s *Syncer) finishPass(p *peer) {
 	p.pass = nil
 	s.synced.Add(p.member)
-	if !s.needsMorePeers() {
+	if !s.config.NeedsMorePeers() {
 		return
 	}
 	s.passCredit++
