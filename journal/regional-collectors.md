@@ -82,3 +82,17 @@ That run also showed 2,100 comparisons, 1,400 requests and 1,700 group signature
 compared for each retained epoch, which would be 14,000 frames with 28 epochs. Now 8 connections per 2 s are, and the others only by the members that ask everyone anyway.
 In `TestRestartOfAllMembersCausesFewFramesPerConnection` that lowers the frames per connection from 59 to 36, with all rounds after 2 s either way. Almost half of the rest are relayed
 partial signatures, because the simulated mesh is still incomplete when the members ask. The real run had only 17 of those.
+
+That was not the main cause. At 1,000 members and commit 3553d582, a power loss still cost each member 13,300 requests and 13,750 group signatures. A simulation with counters by call site showed why:
+while the mesh forms, a member is first among its few connections, so almost all members asked all others. Each receiver then asked, as a relay, every member that the asker lacked.
+
+200 members at a quarter of the speed restart within 4 s after 20 missed rounds. Their mesh forms over 24 s, while rounds continue. One seed, per member:
+
+| Change, each added to the previous | Frames | Requests as a relay | CPU, s | The first 30 rounds on all members, s |
+|---|---|---|---|---|
+| None | 24,265 | 1,604 | 8.9 | 9.9 |
+| Only the first 24 receivers relay, within their limit on fallback frames | 18,968 | 1,042 | 7.6 | 9.0 |
+| The askers are the first of the whole committee, not of their own connections | 7,279 | 181 | 3.5 | 5.1 |
+
+I expected the first change to suffice. But the first 24 of few connections are most of them, for the relays as for the askers. The price: if only one of many connections leads to
+the other signers, it takes more attempts to find it. Neither change has run on separate machines.

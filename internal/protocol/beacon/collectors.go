@@ -68,11 +68,6 @@ func estimatePrecedingCount(p *pendingRound) float64 {
 	return min(rankMember(p, p.epoch.position-1).rank*float64(members.GetTotalWeight()), float64(members.CountMembers()-1))
 }
 
-// isAmongCollectors reports whether this node is among the first count members in the round's order.
-func (t *peerTable) isAmongCollectors(p *pendingRound, count int) bool {
-	return t.containsSelf(t.rankCollectors(p, count))
-}
-
 func (t *peerTable) containsSelf(routes []Route) bool {
 	return slices.Contains(routes, Route{Peer: t.Self, IsMesh: true})
 }

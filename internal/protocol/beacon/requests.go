@@ -120,7 +120,7 @@ func (r *requester) attemptRequest(e *epochState, b *backoff, rounds []uint64, p
 	e.updateReleaseMark(r.peers, *r.now)
 	asksAllMembers := b.attemptCount > 0 && r.canAskAllMembers(e, slices.Min(rounds), purpose)
 	if asksAllMembers && purpose == purposeCurrent {
-		asksAllMembers = r.peers.isAmongCollectors(e.pending[rounds[0]], countAskingMembers(b.attemptCount))
+		asksAllMembers = isAskingMember(e.pending[rounds[0]], b.attemptCount)
 	}
 	if asksAllMembers && purpose == purposeBackfill {
 		if r.now.Monotonic < r.backfillLimiter.availableAt {
@@ -259,8 +259,6 @@ func (r *requester) repeatRequests(e *epochState, route Route, isSampled bool) {
 	}
 }
 
-// needsEveryMember judges a current round by the order of the whole committee, because a member that has just started is
-// first among its few connections.
 func (r *requester) needsEveryMember(p *pendingRound) bool {
 	switch {
 	case r.rounds.isFetching(p.Key):
@@ -268,7 +266,12 @@ func (r *requester) needsEveryMember(p *pendingRound) bool {
 	case p.timers == nil || p.isBackfilled() || !p.epoch.isMember():
 		return p.isRequestRepeated
 	}
-	return estimatePrecedingCount(p) < float64(countAskingMembers(max(p.timers.attemptCount-1, 0)))
+	return isAskingMember(p, max(p.timers.attemptCount-1, 0))
+}
+
+// isAskingMember uses the order of the whole committee, because a member that has just started is first among its few connections.
+func isAskingMember(p *pendingRound, attempt int) bool {
+	return estimatePrecedingCount(p) < float64(countAskingMembers(attempt))
 }
 
 // countAskingMembers returns how many members, the first in a current round's order, ask all others in an attempt.
