@@ -54,6 +54,18 @@ I had no AMD processor to measure it on.
 A tree over 1,000 ciphertexts takes 59 µs, and a plain hash 22. Leaves of 16 take 45, and leaves of 32 take 32, but they add 2% and 6% to each [part](parts.md) at 512 members.
 That is 0.04 to 0.11 s for the slowest members, against 0.01 s of everyone's CPU time, so leaves still have 8.
 
+A whole member of version 3 costs a third less than one of version 2, which has no batches. `bench/member` at 7d13e2e5 without AVX-512, in a handover; the versions alternated:
+
+| Members | CPU-seconds | Target | Peak RSS, MiB | Target |
+|---|---|---|---|---|
+| 150 | 0.49, 0.49, 0.48 | 0.5 | 43 to 44 | 50 |
+| 512 | 1.55, 1.42, 1.68 | 1.8 | 101 to 107 | 90 |
+| 1,000 | 3.30, 3.50, 3.27 | 4 | 173 to 183 | 150 |
+| 1,000 in version 2 | 5.22, 4.84, 5.11 | | 168 to 172 | |
+TWOTHOUSAND
+
+These include the changes to the store, the signatures and the transport. A first epoch, which also has all handshakes, took up to 0.67, 2.17 and 3.53 s.
+
 ## Not built
 
 | Option | At most, at 1,000 | Why not |

@@ -20,6 +20,27 @@ A thin member fetches a packed part of each dealing, 11.8 kB instead of 33, and 
 **Why a part and the whole agree.** A verdict reads the header and the recipient's ciphertexts, and the digest binds both. Any 32 bytes are a ciphertext, so no other member's part can make a dealing malformed. A
 header that cannot be packed is sent as it is. A dealer can sign a root that has no whole dealing, but then nobody prevotes for it.
 
+## Its own gain
+
+`TestMeasureLoad` with `-sim.load-size=512 -sim.seeds=1-3` at 04cd2d43: three regions, a quarter of the members on 25 Mbit/s, no burn. "Without" sets `maxBurnWithParts` to 0, and changes nothing else.
+The model charges for packing and unpacking. Seconds to the key:
+
+| Scenario | Parts | Half | 90% | Last | Most that one member sent, MB |
+|---|---|---|---|---|---|
+| `thin_links` | Without | 3.6 | 6.7 | 7.0, 6.9, 7.0 | 31 to 32 |
+| | With | 3.5 to 3.6 | 3.5 to 3.6 | **3.9, 3.9, 3.8** | 27 to 32 |
+| `thin_links_stop`: 170 stop | Without | 7.4 to 7.5 | 7.5 | 7.5, 7.5, 7.5 | 36 to 54 |
+| | With | 4.9 to 5.1 | 5.0 to 5.2 | **5.0, 5.2, 5.0** | 57 to 62 |
+
+A thin link's limit falls from 5.4 to 1.9 s. Without a fault the thin members now finish within 0.4 s of the median. With the stop every quorum needs them, so their download and the later
+steps add up, and the busiest source sends more. An earlier run of that scenario took 6.2 s, when remainders still shared the link with the votes; among other changes they now wait for the certificate.
+
+Real processes got their keys beside four malicious members of 13 with each of the strategies `wrong_cuts`, `parts_only_dealer`, `parts_only_cheater` and `decoy_part`, in one run each:
+
+```sh
+go test -tags e2e ./test/malicious -run 'HonestProcesses/.*(cuts|part)' -malicious.members=13 -malicious.version=3
+```
+
 ## What I had wrong
 
 1. **A part as an ordinary dealing.** My first plan inserted it like one. But a member cannot forward a part. A dealer could show one member a conflict that nobody else ever sees; that member omits the dealer, the others
