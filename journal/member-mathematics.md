@@ -62,9 +62,10 @@ A whole member of version 3 costs a third less than one of version 2, which has 
 | 512 | 1.55, 1.42, 1.68 | 1.8 | 101 to 107 | 90 |
 | 1,000 | 3.30, 3.50, 3.27 | 4 | 173 to 183 | 150 |
 | 1,000 in version 2 | 5.22, 4.84, 5.11 | | 168 to 172 | |
-TWOTHOUSAND
+| 2,000 with threshold dealers, at 510651ff beside the CI | **6.60, 7.37**, 5.35 | 6 | 242 to 260 | 250 |
 
-These include the changes to the store, the signatures and the transport. A first epoch, which also has all handshakes, took up to 0.67, 2.17 and 3.53 s.
+These include the changes to the store, the signatures and the transport. A first epoch, which also has all handshakes, took up to 0.67, 2.17, 3.53 and 7.30 s.
+At 1,000, the dealings themselves are 61 MiB of the memory.
 
 ## Not built
 

@@ -52,3 +52,8 @@ go test -tags e2e ./test/malicious -run 'HonestProcesses/.*(cuts|part)' -malicio
 
 The simulated fault that withholds remainders also left 9 of 901 runs without a key, because lost replies had used up a quota that never refilled. It now refills.
 
+
+## Open
+
+On separate machines at 1,000 members, all with fast links, two of three profiled members had also turned to parts. Unpacking was 4 and 8% of their profiles. Presumably a busy core looks like a
+congested link. They then handle a third of the bytes before their key, so I do not know whether that is a loss.
