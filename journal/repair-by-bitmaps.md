@@ -50,7 +50,7 @@ The exchange of dealings and other work are in the later commits too. One run ea
 | Run | Before | After |
 |---|---|---|
 | 1,000 members on 125 machines lose power: inventories and fetch replies of the mean member | 91 and 395 MiB | 1.0 and 0.25 MiB; everything received is 1.10 times what it lacked |
-| 100 members on four cores are killed: received / lacked | 6.0 | 2.7, of which the beacon is 0.25 |
+| 100 members on four cores are killed: received / lacked | 6.0; a second run, beside other load, had no key | 2.7, of which the beacon is 0.2. At 9115029e with a slower beacon, 2.2. It lacked only 0.6 MiB, so the votes and summaries count. |
 | 150 members, 90% without an inbound port: the busiest member sends | 197 MiB | 22.8 MiB; the mean reachable one about 19, of which 14.8 are dealings |
 
 ## What went wrong
