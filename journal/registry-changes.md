@@ -41,7 +41,7 @@ The reconciler finds the change by one comparison per validator in the chain's o
 |---|---|---|
 | Release | 168 to 177 | 25 to 28 |
 | Buckets | 5.8 to 6.2 | 2.8 to 3.1 |
-SMALLROW
+| The same with 200 validators, for the fixed part | 2.5 to 3.0 | 2.0 to 2.1 |
 
 Still linear: the copy of the admitted IDs and gossip's tables, which are addressed by rank; and the reconciler's comparison and copy, because a chain hands it the whole registry.
 Validators that choose IDs with one first byte make the hash as slow as it was, and no slower.
