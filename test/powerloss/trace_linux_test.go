@@ -30,6 +30,7 @@ const (
 	sequencesTask  = "sequences"
 	roundsTask     = "rounds"
 	transcriptTask = "transcript"
+	compactionTask = "compaction"
 	upgradeTask    = "upgrade"
 )
 
@@ -50,6 +51,8 @@ func runTask(directory, task string) error {
 		return writeRounds(directory, os.Stdout)
 	case transcriptTask:
 		return writeTranscript(directory, os.Stdout)
+	case compactionTask:
+		return writeVersions(directory, os.Stdout)
 	case upgradeTask:
 		var id chain.ValidatorID
 		idText, chainID, _ := strings.Cut(arguments, " ")

@@ -2,6 +2,7 @@ package epochs
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -86,6 +87,25 @@ func TestLateMemberGetsItsShareBesideHoldersWithDamagedDealings(t *testing.T) {
 		if _, err := damaged[0].ListTranscript(t.Context(), 1); err == nil {
 			t.Error("ListTranscript has returned a transcript without its dealings")
 		}
+	})
+}
+
+func TestHolderWithDamagedDealingsListsItsEvidence(t *testing.T) {
+	runWithNetwork(t, func(t *testing.T, network *testNetwork) {
+		late, holders := network.nodes[0], network.nodes[1:]
+		announcement := network.runChainPacedEpoch(1, holders)
+		advanceClock(time.Minute)
+		for _, holder := range holders {
+			holder.losesBodies.Store(true)
+		}
+		requireValue(late.Announce(announcement))
+		advanceClock(time.Minute)
+		var violation error
+		for _, holder := range holders {
+			_, err := holder.ListEvidence(t.Context(), 1)
+			violation = errors.Join(violation, err)
+		}
+		require.KnownBug(t, "transcripts-1", violation)
 	})
 }
 
