@@ -330,3 +330,25 @@ The fix of failover-29 takes gossip's lock under a ceremony's, and gossip takes 
 
 Malicious members, and so complaints, reveals and a wrong digest on real processes; G12; the full burn; network delay; more than 40 members; version 3 with `chainstate` or beside 32be1b4;
 the limit of G9 for a heavy member among false clocks; and the mathematics in `dkg`. With 512 or 4,096 shares, only each member's first and last partial signature were verified.
+
+## Transcript files and parts
+
+This check is model-made, by a model that had written none of the code, and no person has reviewed it. Its driver is a Python program outside this repository, which verifies each member's first and last
+partial signature with another curve library. Each data directory had its own ext4 file system, which a power loss shut down without a flush. Runs used e5f67672, 606f8275 (parts and devnet)
+and 6ead1a62 (the last five), with burns of 1 to 15 ms and seeds from 7101 to 8208. The driver made 26 runs, with 213 ceremonies and 423,174 calls, and caught both planted errors: a commit without a sync, and votes after a loss.
+
+| Promise | Ceremonies | Faults | Result |
+|---|---|---|---|
+| G1, G2, G5: one key, and own messages and successes are durable | 63, of 4 to 48 members, with equal and uneven weights and both kinds of dealers | 848 power losses, and SIGKILL, at eight points from the first dealing to the key. Each member first restarted without peers | All 4,537 own messages and 1,078 successes were on disk. No conflict and no evidence |
+| A damaged transcript costs no share, and causes no conflicting vote | 76 | 541 files deleted, truncated, flipped, zeroed, older, or from another epoch or member; 54 of them under a running node | Every member got its share. Nine nodes stopped at their next write, as promised |
+| No vote after a loss, also after a further restart | 20 of 4 members, in which the quorum needed the damaged one | 18 damaged files after a power loss, and 2 controls | None of the 15 that logged a loss voted. The other 3 logged none and voted, as damage to a head or the last commit allows; that was not traced |
+| G6: a late member with an empty disk | 18, with uneven weights and both kinds of dealers | The holders had dropped their dealings and up to `f` were down. The rest kept running, lost power, or lost power and all but one were damaged | The right share every time. Three waited 11 to 19 s for it, which was not traced |
+| A part is as good as a dealing | 2 of 48 members and 1,024 shares; 16 members at 2 Mbit/s, whose votes were needed | Power loss while 376 parts were held or had been, before and right after the key; then damage and late members | Every member got its share |
+| The upgrade from 32be1b4 in a version 2 ceremony | 34 | 209 directories, upgraded after a kill or a power loss; then a member with an empty disk | All 858 own messages were kept, and every member got its share |
+| G1 to G11, by devnet's checker | 12, with a total weight of 97 and both kinds of dealers | `kill-all`, `crash-loop`, and the four disk scenarios | No violation |
+
+- **No loss and no wrong answer. One open bug:** [transcripts-1](bugs/transcripts-1-evidence-fails-after-damage.md), in 40 replies.
+- **No violation:** a finished ceremony that finds a damaged dealing replies 500 to `/transcript`. The driver's first version counted that, and in a trial the I/O error of a file system that it had just shut down.
+- **New test:** `TestPowerLossAtEachCallOfCompactionKeepsConfirmedTranscript`. It fails without the sync of the new file, without that of the directory, and if the compaction drops a record.
+- **Not checked:** malicious members, and so complaints and reveals with parts or released dealings; compaction in a running node; parts with threshold dealers; more than 48 members; the full burn; a beacon beside
+  the driver's faults; a power loss inside a whole node's upgrade; and an older file whose later votes no peer holds, which G5 excludes.
