@@ -181,3 +181,19 @@ func TestAdoptedReportWithoutItsComplaintAllowsNoPrevote(t *testing.T) {
 		t.Error("the member has prevoted a value without the dealer that its report accuses")
 	}
 }
+
+func TestWorkersShareJobsOnlyOnceNoDealingIsAwaited(t *testing.T) {
+	f := newVersionedFixture(t, 7, chain.ProtocolVersion2)
+	f.dealings.items.window = time.Minute
+	f.verification.jobLimit = 4
+	for dealer := 2; dealer <= f.memberCount; dealer++ {
+		f.deliverMessages(f.signAs(dealer, Message{Kind: KindDealing}))
+		expected := min(dealer, f.verification.jobLimit)
+		if dealer == f.memberCount {
+			expected = f.memberCount
+		}
+		if count := len(f.verification.inFlight); count != expected {
+			t.Errorf("%d jobs have started with %d dealings, expected %d", count, dealer, expected)
+		}
+	}
+}

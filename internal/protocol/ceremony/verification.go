@@ -159,8 +159,9 @@ func (v *verification) isAwaitingBatch() bool {
 // among the workers, so that none is idle before the end.
 func (v *verification) startJobs() (jobs []VerifyJob) {
 	limit := v.countUnfinishedJobs()
-	if limit >= 2*v.jobLimit {
-		limit = v.jobLimit
+	// Few jobs are left at the start too. Dealers with two dealings could waste them all, which is more than a value may cost.
+	if limit >= 2*v.jobLimit || v.awaitsDealings {
+		limit = min(limit, v.jobLimit)
 	}
 	for v.isEnabled && len(v.inFlight) < limit && !v.isAwaitingBatch() {
 		if len(v.queue) == 0 {
