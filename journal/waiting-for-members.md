@@ -77,7 +77,7 @@ Not waiting would give about 2.1 s. It would also leave a cheater qualified when
 The search ran at 19 and 31 members, with two lotteries of each stage lost, and its worst plans were repeated at size. [Ceremony performance](../docs/performance/ceremony.md#512-seats) has the figures.
 
 - **It found one bug.** A member starts all its jobs once fewer than two per worker are left, which is also true when the first dealings arrive. Dealers that sent two dealings first so wasted
-  six burns on four workers. Members accept a waste of one burn per worker, so honest proposals failed until round 8 doubled that limit. Now that rule waits until the member is ready. At 76 members, three seeds went from 12.7 to 14.7 s to 8.4 to 12.3 s.
+  six burns on four workers. Members accept a waste of one burn per worker, so honest proposals failed until round 8 doubled that limit. Now that rule waits until the member is ready. At 76 members, three seeds went from 12.7 to 14.7 s to 8.4 to 12.3 s, and one at 150 from 18.9 to 12.4 s.
 - With 200 ms commits and a member 200 ms further away, which G12 does not cover, it reached 27 s at 19 members before that fix.
 - With threshold dealers and an honest candidate's clock an hour behind, beside `f` stopped members, the key takes a dealing window longer. That is `f+1` faults.
 - **The leaderless round 1 costs an attacked agreement one round,** because malicious members can always split it, and an honest member won that lottery two times in three.

@@ -22,14 +22,19 @@ const lateVictimStrategy = "bad_share_for_offline"
 // defaultStrategies produce each kind of evidence and a recovery.
 var defaultStrategies = []string{"rogue_key", "false_complaint/wrong_shared_point", "double_votes", "dependent_messages", lateVictimStrategy}
 
+// needsLottery selects the strategies that act only once the leaderless rounds have failed. Their victim joins late, so that each
+// quorum needs a malicious vote.
+func needsLottery(name string) bool {
+	return *versionFlag >= chain.ProtocolVersion2 && (strings.HasSuffix(name, "_proposer") || name == "padded_proposal")
+}
+
 // addPrerequisites returns a strategy with those that give it an occasion to act.
 func addPrerequisites(name string) []string {
 	switch {
 	case name == "withheld_fetch_replies":
 		return []string{name, "withheld_votes", "withheld_dealing"}
-	case *versionFlag >= chain.ProtocolVersion2 && (strings.HasSuffix(name, "_proposer") || name == "padded_proposal"):
-		// Members propose only after their values have differed.
-		return []string{name, "alternating_dealings", "withheld_votes"}
+	case needsLottery(name):
+		return []string{name, "useless_leaderless_votes"}
 	default:
 		return []string{name}
 	}
@@ -65,7 +70,7 @@ func TestHonestProcessesAgreeOnKey(t *testing.T) {
 				// The victim may join late.
 				c.runCoalition(c.maliciousCount * (len(c.honest) - 1))
 				groups := [][]manifest.Node{c.honest}
-				if names[0] == lateVictimStrategy {
+				if names[0] == lateVictimStrategy || needsLottery(names[0]) {
 					groups = [][]manifest.Node{c.honest[:len(c.honest)-1], {c.victim}}
 				}
 				for _, nodes := range groups {

@@ -30,7 +30,7 @@ var strategyGroups = [][]strategy{
 // version3Groups need weights, threshold dealers or parts to differ from the others.
 var version3Groups = [][]strategy{
 	{cancellingErrors}, {silentDealer, lateDealer}, {unaskedDealing, lightProposer}, {mismatchedBody, wrongCuts},
-	{partsOnlyDealer, partsOnlyCheater, decoyPart}, {falseDealerBitmaps},
+	{partsOnlyDealer, partsOnlyCheater, decoyPart}, {falseDealerBitmaps, uselessLeaderlessVotes},
 }
 
 var strategies = slices.Concat(slices.Concat(strategyGroups, version3Groups)...)

@@ -40,3 +40,16 @@ var selectiveDelivery = strategy{"selective_delivery", func(a attack) {
 
 // silentProposer deals, reports and answers liveness checks, so only a timeout ends its round.
 var silentProposer = strategy{"silent_proposer", func(a attack) { a.withholdKind(ceremony.KindProposal) }}
+
+// uselessLeaderlessVotes fails the leaderless rounds of the first stage if their quorums need a malicious vote. Its prevotes for a
+// value that does not exist start the timeout of round 0.
+var uselessLeaderlessVotes = strategy{"useless_leaderless_votes", func(a attack) {
+	for _, kind := range []ceremony.Kind{ceremony.KindPrevote, ceremony.KindPrecommit} {
+		a.rewriteKind(kind, func(_ int, vote *ceremony.Message) *ceremony.Message {
+			if vote.Stage != ceremony.StageDealings || int(vote.Round) >= a.countLeaderlessRounds() {
+				return vote
+			}
+			return a.forgeMessage(ceremony.Message{Kind: kind, Stage: vote.Stage, Round: vote.Round, Subject: a.ceremonyID})
+		})
+	}
+}}
