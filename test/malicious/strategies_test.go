@@ -12,12 +12,14 @@ import (
 	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
-	"github.com/tuvara-chain/tuvara/internal/testnet/manifest"
 	"github.com/tuvara-chain/tuvara/test/sim/ceremonysim"
 )
 
 // lateVictimStrategy needs a victim that gets the announcement after all others have their key.
 const lateVictimStrategy = "bad_share_for_offline"
+
+// lotteryTime is how long after ceremony_start the victim of a proposer joins at the latest.
+const lotteryTime = 10 * time.Second
 
 // defaultStrategies produce each kind of evidence and a recovery.
 var defaultStrategies = []string{"rogue_key", "false_complaint/wrong_shared_point", "double_votes", "dependent_messages", lateVictimStrategy}
@@ -57,6 +59,32 @@ func listCeremonies() (ceremonies [][]string) {
 	return ceremonies
 }
 
+// announceUntilSuccess lets the victim join late if the strategy needs that.
+func (c *attackedCeremony) announceUntilSuccess(ctx context.Context, strategyName string) error {
+	connect := func(ends link) { c.connectMesh(ends, true) }
+	first := c.honest
+	if strategyName == lateVictimStrategy || needsLottery(strategyName) {
+		first = c.honest[:len(c.honest)-1]
+	}
+	if err := c.announce(ctx, first, connect); err != nil {
+		return err
+	}
+	firstContext := ctx
+	if needsLottery(strategyName) {
+		// Without the victim more than f members are faulty, so no key is promised until it has joined.
+		var cancel context.CancelFunc
+		firstContext, cancel = context.WithTimeout(ctx, *leadTimeFlag+lotteryTime)
+		defer cancel()
+	}
+	if err := c.waitForSuccess(firstContext, first); err != nil && firstContext.Err() == nil {
+		return err
+	}
+	if err := c.announce(ctx, c.honest[len(first):], connect); err != nil {
+		return err
+	}
+	return c.waitForSuccess(ctx, c.honest)
+}
+
 func TestHonestProcessesAgreeOnKey(t *testing.T) {
 	// The windows are the defaults at 150 members.
 	window := max(time.Second, time.Duration(*memberCountFlag)*200*time.Millisecond)
@@ -69,17 +97,8 @@ func TestHonestProcessesAgreeOnKey(t *testing.T) {
 				})
 				// The victim may join late.
 				c.runCoalition(c.maliciousCount * (len(c.honest) - 1))
-				groups := [][]manifest.Node{c.honest}
-				if names[0] == lateVictimStrategy || needsLottery(names[0]) {
-					groups = [][]manifest.Node{c.honest[:len(c.honest)-1], {c.victim}}
-				}
-				for _, nodes := range groups {
-					if err := c.announce(ctx, nodes, func(ends link) { c.connectMesh(ends, true) }); err != nil {
-						return err
-					}
-					if err := c.waitForSuccess(ctx, nodes); err != nil {
-						return err
-					}
+				if err := c.announceUntilSuccess(ctx, names[0]); err != nil {
+					return err
 				}
 				useErr := c.waitForUse(ctx, names)
 				view, err := c.finish(ctx)
