@@ -95,4 +95,4 @@ while the mesh forms, a member is first among its few connections, so almost all
 | The askers are the first of the whole committee, not of their own connections | 7,279 | 181 | 3.5 | 5.1 |
 
 I expected the first change to suffice. But the first 24 of few connections are most of them, for the relays as for the askers. The price: if only one of many connections leads to
-the other signers, it takes more attempts to find it. Neither change has run on separate machines.
+the other signers, it takes more attempts to find it. [Separate machines](time-after-the-redesign.md) then showed 870 requests per member.
