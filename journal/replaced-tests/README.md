@@ -97,3 +97,6 @@ These changes were in no list.
 | `TestMemberGetsBothKeysAmongScriptedPeers` runs version 3 | The benchmark's version 2 has no test. |
 | `.ci/steps/55-vulnerabilities` accepts GO-2026-5932 | Only in the new module `cosmos`, and only if it is the one finding. |
 | `TestOwnReportSufficesOnlyIfQuorumNeedsEveryRunningMember` shares its setup with a new test | The assertions are the same. |
+
+A second model read the later change of `TestHonestProcessesAgreeOnKey` (2b11f3fd, f35a0586). That test failed because two strategies never reached a lottery. Its setup and timing changed, and it still
+requires one key on all honest nodes, and that each strategy has acted.
