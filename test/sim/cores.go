@@ -16,6 +16,8 @@ type Cores struct {
 	jobs      jobQueue
 	nextOrder uint64
 	event     *Event
+	// isSuspended means that the hypervisor runs another machine.
+	isSuspended bool
 }
 
 type job struct {
@@ -38,11 +40,34 @@ func (c *Cores) Compute(cpuTime time.Duration, finish func()) {
 	c.scheduleNextFinish()
 }
 
+// StealInBursts suspends the cores for stolenFraction of the time from now on, in bursts of minBurst to maxBurst. It calls resume
+// after each burst.
+func (c *Cores) StealInBursts(stolenFraction float64, minBurst, maxBurst time.Duration, resume func()) {
+	runTime := time.Duration(float64(c.scheduler.DrawDuration(minBurst, maxBurst)) * (1 - stolenFraction) / stolenFraction)
+	c.scheduler.After(runTime, func() {
+		c.setSuspended(true)
+		c.scheduler.After(c.scheduler.DrawDuration(minBurst, maxBurst), func() {
+			c.setSuspended(false)
+			c.StealInBursts(stolenFraction, minBurst, maxBurst, resume)
+			resume()
+		})
+	})
+}
+
+// IsSuspended reports whether a burst of StealInBursts is in progress.
+func (c *Cores) IsSuspended() bool { return c.isSuspended }
+
+func (c *Cores) setSuspended(isSuspended bool) {
+	c.advance()
+	c.isSuspended = isSuspended
+	c.scheduleNextFinish()
+}
+
 func (c *Cores) getJobRate() float64 { return min(1, c.count/float64(len(c.jobs))) }
 
 func (c *Cores) advance() {
 	now := c.scheduler.Elapsed()
-	if len(c.jobs) > 0 {
+	if len(c.jobs) > 0 && !c.isSuspended {
 		// The outer conversion prevents a fused multiply-add, which would give a seed another schedule on another architecture.
 		c.served += float64(c.getJobRate() * float64(now-c.updatedAt))
 	}
@@ -51,7 +76,7 @@ func (c *Cores) advance() {
 
 func (c *Cores) scheduleNextFinish() {
 	c.event.Cancel()
-	if len(c.jobs) > 0 {
+	if len(c.jobs) > 0 && !c.isSuspended {
 		c.event = c.scheduler.After(time.Duration(math.Ceil((c.jobs[0].finishAt-c.served)/c.getJobRate())), c.finishFirstJob)
 	}
 }

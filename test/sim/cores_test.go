@@ -20,3 +20,16 @@ func TestJobsShareCoresAndUseAtMostOne(t *testing.T) {
 		t.Errorf("the jobs finish after %v, expected %v", actual, expected)
 	}
 }
+
+func TestStolenTimeDelaysJobs(t *testing.T) {
+	scheduler := sim.NewScheduler(1)
+	cores := sim.NewCores(scheduler, 1)
+	burstCount := 0
+	cores.StealInBursts(0.75, 3*time.Second, 3*time.Second, func() { burstCount++ })
+	var finishedAt time.Duration
+	cores.Compute(2500*time.Millisecond, func() { finishedAt = scheduler.Elapsed() })
+	scheduler.RunFor(10 * time.Second)
+	if finishedAt != 8500*time.Millisecond || burstCount != 2 || !cores.IsSuspended() {
+		t.Errorf("the job finishes after %v and %d bursts have ended, expected 8.5s and 2, with a third in progress", finishedAt, burstCount)
+	}
+}

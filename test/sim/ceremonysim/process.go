@@ -133,7 +133,7 @@ func (p *process) runBacklog() {
 		return
 	}
 	p.isBusy = true
-	for p.isRunning() && !p.isPaused && !p.isComputing && len(p.backlog) > 0 {
+	for p.isRunning() && !p.isPaused && !p.isWaitingForCores() && len(p.backlog) > 0 {
 		action := p.backlog[0]
 		p.backlog = p.backlog[1:]
 		action()

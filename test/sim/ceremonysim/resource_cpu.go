@@ -51,6 +51,10 @@ type cpuState struct {
 	isComputing bool
 }
 
+func (p *process) isWaitingForCores() bool {
+	return p.isComputing || (p.hardware != nil && p.hardware.cores.IsSuspended())
+}
+
 // addCost makes the running action take longer.
 func (p *process) addCost(cost time.Duration) {
 	if p.hardware != nil {

@@ -39,6 +39,9 @@ var loadScenarios = map[string]loadScenario{
 	"shared_links":         combineScenarios(useSeparateMachines, shareThinLinks),
 	"shared_links_stop":    combineScenarios(useSeparateMachines, shareThinLinks, stopThird),
 	"shared_links_restart": combineScenarios(useSeparateMachines, shareThinLinks, cutPower),
+	"steal":                combineScenarios(useSeparateMachines, shareThinLinks, stealTime),
+	"steal_stop":           combineScenarios(useSeparateMachines, shareThinLinks, stealTime, stopThird),
+	"steal_restart":        combineScenarios(useSeparateMachines, shareThinLinks, stealTime, cutPower),
 	"packet_loss":          combineScenarios(useSeparateMachines, losePackets),
 	"packet_loss_stop":     combineScenarios(useSeparateMachines, losePackets, stopThird),
 	"regions":              useSeparateMachines,
@@ -69,6 +72,23 @@ func limitCores(fraction float64) loadScenario {
 		for _, n := range s.nodes {
 			n.hardware.cores = sim.NewCores(s.Scheduler, fraction)
 		}
+	}
+}
+
+// stealTime makes one member in 32 lose 50 to 80% of its time, in bursts of 10 ms to 500 ms. The tunnels and the kernel take a fifth
+// of the rest.
+func stealTime(s *simulation) {
+	const interval, usableCoreFraction = 32, 0.8
+	for _, member := range s.drawMembers(max(1, s.memberCount/interval)) {
+		n := s.getNode(member)
+		n.hardware.cores = sim.NewCores(s.Scheduler, usableCoreFraction)
+		stolenFraction, maxBurst := float64(50+s.Rand.IntN(31))/100, s.DrawDuration(50*time.Millisecond, 500*time.Millisecond)
+		s.traceEvent("member %d loses %.2f of its time in bursts of up to %v", member, stolenFraction, maxBurst)
+		n.hardware.cores.StealInBursts(stolenFraction, 10*time.Millisecond, maxBurst, func() {
+			if n.process != nil {
+				n.process.runBacklog()
+			}
+		})
 	}
 }
 
