@@ -18,7 +18,7 @@ type EventStream struct {
 	lines *bufio.Scanner
 }
 
-// StreamEvents subscribes to events of the given kinds, by default all except EventAddress and EventRound.
+// StreamEvents subscribes to events of the given kinds, by default EventEpoch, EventStandby and EventRegistry.
 // The stream holds every change after the call returns, so subscribe first and then read the current state.
 func (c *Client) StreamEvents(ctx context.Context, kinds ...EventKind) (*EventStream, error) {
 	query := url.Values{}

@@ -19,7 +19,10 @@ const (
 	QueueLength = 4096
 )
 
-var defaultKinds = []api.EventKind{api.EventEpoch, api.EventStandby, api.EventRegistry}
+var (
+	defaultKinds  = []api.EventKind{api.EventEpoch, api.EventStandby, api.EventRegistry}
+	optionalKinds = []api.EventKind{api.EventAddress, api.EventRound, api.EventHandover, api.EventMessage}
+)
 
 type subscriber struct {
 	kinds        []api.EventKind
@@ -38,8 +41,8 @@ type Broker struct {
 // The channel closes when ctx ends, the broker closes or the queue overflows.
 func (b *Broker) Subscribe(ctx context.Context, kinds []api.EventKind) (<-chan api.Event, error) {
 	for _, kind := range kinds {
-		if kind != api.EventAddress && kind != api.EventRound && !slices.Contains(defaultKinds, kind) {
-			return nil, api.Errorf(api.ErrInvalid, "kind %.80q: expected epoch, standby, registry, address or round", kind)
+		if !slices.Contains(defaultKinds, kind) && !slices.Contains(optionalKinds, kind) {
+			return nil, api.Errorf(api.ErrInvalid, "kind %.80q: expected epoch, standby, registry, address, round, handover or message", kind)
 		}
 	}
 	if len(kinds) == 0 {

@@ -1,0 +1,87 @@
+package api
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/beacon"
+	"github.com/tuvara-chain/tuvara/chain"
+)
+
+const (
+	// MaxListedHandovers is the number of handovers after which a page ends, at the next change of the epoch.
+	MaxListedHandovers = 256
+	// MaxMessageSize is the limit in bytes of a released message. Only its hash is signed, so a longer one can be hashed first.
+	MaxMessageSize = 64 << 10
+)
+
+// Handover is the statement of PreviousEpoch's committee that Epoch has replaced it.
+type Handover struct {
+	PreviousEpoch uint64             `json:"previous_epoch"`
+	Epoch         uint64             `json:"epoch"`
+	CeremonyID    chain.Hash         `json:"ceremony_id"`
+	GroupKey      chain.Point        `json:"group_key"`
+	EpochStart    time.Time          `json:"epoch_start"`
+	BeaconPeriod  chain.BeaconPeriod `json:"beacon_period"`
+	// Signature is under the group key of PreviousEpoch, and covers the other fields except PreviousEpoch.
+	Signature beacon.Signature `json:"signature"`
+}
+
+// HandoversReply is the reply to GET /v1/handovers.
+type HandoversReply struct {
+	Handovers []Handover `json:"handovers"`
+}
+
+// MessageRequest is the body of PUT /v1/epochs/{epoch}/messages/{index}.
+type MessageRequest struct {
+	Message HexBytes `json:"message"`
+}
+
+// MessageReply is the reply to PUT /v1/epochs/{epoch}/messages/{index}.
+type MessageReply struct {
+	// MessageHash is the SHA-256 of the message.
+	MessageHash chain.Hash `json:"message_hash"`
+}
+
+// MessageSignature is a committee's signature of a message that the chain has released.
+type MessageSignature struct {
+	Epoch uint64 `json:"epoch"`
+	Index uint64 `json:"index"`
+	// MessageHash is the SHA-256 of the message.
+	MessageHash chain.Hash       `json:"message_hash"`
+	Signature   beacon.Signature `json:"signature"`
+}
+
+func formatMessagePath(epoch, index uint64) string {
+	return formatEpochPath(epoch, fmt.Sprintf("/messages/%d", index))
+}
+
+// GetHandover returns the handover to an epoch, without verifying it. It is ErrNotFound if the epoch has replaced none on
+// this node, and ErrUnavailable while the signature is missing.
+func (c *Client) GetHandover(ctx context.Context, epoch uint64) (Handover, error) {
+	return getJSON[Handover](ctx, c, formatEpochPath(epoch, "/handover"))
+}
+
+// ListHandovers returns one page of the handovers to the epochs above afterEpoch, without verifying them. They ascend by
+// Epoch, then by PreviousEpoch. The next page follows the last one's Epoch, and an empty page is the end.
+func (c *Client) ListHandovers(ctx context.Context, afterEpoch uint64) ([]Handover, error) {
+	reply, err := getJSON[HandoversReply](ctx, c, fmt.Sprintf("/v1/handovers?after=%d", afterEpoch))
+	return reply.Handovers, err
+}
+
+// ReleaseMessage lets the node sign message as number index of an epoch. It is durable and idempotent. An unknown epoch is
+// ErrNotFound. Another message for the same index is ErrConflict, and so is an epoch that is cancelled or predates protocol version 3.
+func (c *Client) ReleaseMessage(ctx context.Context, epoch, index uint64, message []byte) error {
+	_, err := sendJSON(ctx, c, http.MethodPut, formatMessagePath(epoch, index), MessageRequest{Message: message},
+		func(reply MessageReply) bool { return reply.MessageHash == sha256.Sum256(message) })
+	return err
+}
+
+// GetMessage returns the signature of a released message, without verifying it. It waits for one that is released to this
+// node, and is then ErrUnavailable. Any other absent one is ErrNotFound.
+func (c *Client) GetMessage(ctx context.Context, epoch, index uint64) (MessageSignature, error) {
+	return getJSON[MessageSignature](ctx, c, formatMessagePath(epoch, index))
+}
