@@ -87,7 +87,7 @@ func (c *attackedCeremony) start(ctx context.Context, t *testing.T, selectStrate
 		}
 	}
 	ceremonysim.ReplaceEncryptionKeys(members, config.Strategies)
-	c.announcement = c.findAnnouncement(t, members)
+	c.announcement = c.findAnnouncement(t, members, config)
 	config.Announcement = c.announcement
 	tasks := observer.NewBackground(ctx)
 	t.Cleanup(tasks.Stop)
@@ -96,9 +96,10 @@ func (c *attackedCeremony) start(ctx context.Context, t *testing.T, selectStrate
 }
 
 // findAnnouncement selects an epoch number with which malicious members are the first two proposers of both agreements,
-// and the first of threshold dealers.
+// and the first of threshold dealers. One of them also has the lowest ticket of the first lottery, because a member whose ticket
+// loses does not propose, and its strategy cannot act.
 // A large coalition computes on one goroutine, and can miss a single round.
-func (c *attackedCeremony) findAnnouncement(t *testing.T, members []chain.Validator) *chain.Announcement {
+func (c *attackedCeremony) findAnnouncement(t *testing.T, members []chain.Validator, config ceremonysim.CoalitionConfig) *chain.Announcement {
 	start := time.Now().Add(*leadTimeFlag).Truncate(time.Millisecond)
 	deadline := start.Add(ceremonyTimeout)
 	for number := uint64(1); ; number++ {
@@ -121,7 +122,8 @@ func (c *attackedCeremony) findAnnouncement(t *testing.T, members []chain.Valida
 		if announcement.Dealers == chain.DealersThreshold {
 			proposers = append(proposers, announcement.RankDealers(announcement.CeremonyID(c.file.ChainID))[0])
 		}
-		if slices.Max(proposers) <= c.maliciousCount {
+		config.Announcement = announcement
+		if slices.Max(proposers) <= c.maliciousCount && config.FindFirstProposer() <= c.maliciousCount {
 			return announcement
 		}
 	}

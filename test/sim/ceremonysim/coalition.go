@@ -89,15 +89,22 @@ func ReplaceEncryptionKeys(members []chain.Validator, strategyNames map[int][]st
 	}
 }
 
+// FindFirstProposer returns the member whose proposal counts in the first round of the dealings' agreement that has proposals.
+func (config CoalitionConfig) FindFirstProposer() int {
+	return config.newCommittee().findProposer(ceremony.StageDealings, 0)
+}
+
+func (config CoalitionConfig) newCommittee() *committee {
+	return newCommittee(committeeSpec{memberCount: len(config.Keys)}, config.Network.ChainID, config.Announcement, config.Keys)
+}
+
 // NewCoalition starts the malicious members, without connections to real processes. The caller must call Close.
 func NewCoalition(config CoalitionConfig) (*Coalition, error) {
 	timing := durations{
 		dealingWindow: config.Network.DealingWindow, complaintWindow: config.Network.ComplaintWindow,
 		leadTime: max(time.Until(config.Announcement.CeremonyStart), defaultLeadTime), maxDelay: time.Millisecond, workerCount: 1,
 	}
-	spec := committeeSpec{memberCount: len(config.Keys)}
-	members := newCommittee(spec, config.Network.ChainID, config.Announcement, config.Keys)
-	s := newSimulation(sim.NewScheduler(config.Seed), members, timing, sim.Counters{})
+	s := newSimulation(sim.NewScheduler(config.Seed), config.newCommittee(), timing, sim.Counters{})
 	s.isStable, s.remote, s.victim, s.floodRate = true, config.Mesh, config.Victim, remoteFloodRate
 	for _, n := range s.nodes {
 		names, isMalicious := config.Strategies[n.member]

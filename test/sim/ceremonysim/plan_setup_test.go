@@ -1,7 +1,6 @@
 package ceremonysim
 
 import (
-	"cmp"
 	"slices"
 	"strconv"
 	"time"
@@ -78,17 +77,6 @@ func (s *planSetup) selectFaultyMembers() {
 			s.faulty = append(s.faulty, member)
 		}
 	}
-}
-
-// findProposer returns the member whose proposal counts in a round. turn counts the rounds with proposals, from 0.
-func (s *simulation) findProposer(stage ceremony.Stage, turn int) int {
-	order, round := ceremony.ProposerOrder(s.ceremonyID, stage, s.memberCount), uint32(turn+s.countLeaderlessRounds())
-	if !s.isLotteryRound(round) {
-		return order[int(round)%len(order)]
-	}
-	return slices.MinFunc(order, func(a, b int) int {
-		return cmp.Compare(s.drawTicket(a, stage, round).ComputeWeightedRank(s.weights[a]), s.drawTicket(b, stage, round).ComputeWeightedRank(s.weights[b]))
-	})
 }
 
 func (s *planSetup) orderHonestMembers() {

@@ -1,6 +1,7 @@
 package ceremonysim
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"slices"
 
@@ -37,6 +38,17 @@ func (c *committee) hasFaultyDealingEntries(stage ceremony.Stage) bool {
 func (c *committee) drawTicket(member int, stage ceremony.Stage, round uint32) dkg.Ticket {
 	return c.tickets.getOrCompute(slot{statement{stage: stage, round: round}, member}, func() dkg.Ticket {
 		return c.session.DrawTicket(member, int(stage), int(round), c.keys[member].EncryptionSecret())
+	})
+}
+
+// findProposer returns the member whose proposal counts in a round. turn counts the rounds with proposals, from 0.
+func (c *committee) findProposer(stage ceremony.Stage, turn int) int {
+	order, round := ceremony.ProposerOrder(c.ceremonyID, stage, c.memberCount), uint32(turn+c.countLeaderlessRounds())
+	if !c.isLotteryRound(round) {
+		return order[int(round)%len(order)]
+	}
+	return slices.MinFunc(order, func(a, b int) int {
+		return cmp.Compare(c.drawTicket(a, stage, round).ComputeWeightedRank(c.weights[a]), c.drawTicket(b, stage, round).ComputeWeightedRank(c.weights[b]))
 	})
 }
 
