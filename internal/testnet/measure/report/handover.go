@@ -9,12 +9,14 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/testnet/measure/record"
 )
 
-// phases lists a member's steps in order, with what an idle member waits for. Only a malicious dealer causes the phase
-// recovering, so it counts as part of the last step.
-var phases = []struct {
+type phase struct {
 	phase            api.Phase
 	name, waitingFor string
-}{
+}
+
+// phases lists a member's steps in order, with what an idle member waits for. Only a malicious dealer causes the phase
+// recovering, so it counts as part of the last step.
+var phases = []phase{
 	{api.PhaseDealing, "Dealing", "dealings"},
 	{api.PhaseDealingAgreement, "First agreement", "a proposal and votes"},
 	{api.PhaseVerifying, "Verifying", "agreed dealings that it lacks"},
@@ -36,6 +38,8 @@ type Handover struct {
 	TimeToKey             Quantiles `json:"time_to_key_s"`
 	TimeToKeyWithoutSteal Quantiles `json:"time_to_key_without_steal_s"`
 	Limit                 Limit     `json:"limit"`
+	// AboveFloor is the time to key beyond a bare burn on the member's machine.
+	AboveFloor Quantiles `json:"above_floor_s"`
 	// Mesh counts from the announcement. LeadTimeNeeded is the greater of it and the member's CPU time before the start.
 	Mesh           Quantiles `json:"mesh_s"`
 	LeadTimeNeeded Quantiles `json:"lead_time_needed_s"`
@@ -97,6 +101,7 @@ func (r *run) summarizeEpoch(epoch plan.Epoch) Handover {
 		Limit:       c.computeLimit(), Tail: c.explainTail(), Cost: c.summarizeCost(), Latency: c.summarizeLatency(),
 	}
 	h.MeshAfterRestart = collectQuantiles(c.live, func(n *node) Number { return max(0, c.getRestoredMeshSeconds(n)-h.LastRestart) })
+	h.AboveFloor = c.computeTimeAboveFloor()
 	h.Phases = c.summarizePhases(h.TimeToKey.P90)
 	for _, result := range c.listResults() {
 		h.DealingRound = max(h.DealingRound, result.DealingRound)

@@ -97,7 +97,8 @@ func (d *document) addLimits(handovers []Handover) {
 	d.addParagraph("## Time against the limit")
 	d.addParagraph("Seconds from `ceremony_start`, as half / 90%% / the last of the live members. " +
 		"The columns after the limit omit steal time, and the lead time counts from the announcement.")
-	d.addTable(handovers, []string{"Live", "Time to key", "Without steal time", "Limit", "Last / limit", "Last, after the last restart", "Lead time needed", "Members at their fault"},
+	d.addTable(handovers, []string{"Live", "Time to key", "Without steal time", "Limit", "Last / limit", "Last, after the last restart", "Above the burn's floor",
+		"Lead time needed", "Members at their fault"},
 		func(h Handover) [][]string {
 			var victims []string
 			for _, name := range slices.Sorted(maps.Keys(h.FaultPhases)) {
@@ -106,7 +107,7 @@ func (d *document) addLimits(handovers []Handover) {
 			return [][]string{{
 				strconv.Itoa(h.LiveMemberCount), h.TimeToKey.formatSpread(), h.TimeToKeyWithoutSteal.formatSpread(), formatNumbers(2, h.Limit.Total),
 				formatNumbers(1, h.TimeToKeyWithoutSteal.Max/h.Limit.Total), formatNumbers(2, h.TimeToKeyWithoutSteal.Max-h.LastRestart),
-				h.LeadTimeNeeded.formatSpread(), strings.Join(victims, ", "),
+				h.AboveFloor.formatSpread(), h.LeadTimeNeeded.formatSpread(), strings.Join(victims, ", "),
 			}}
 		})
 	d.addParagraph("The limit is the greatest of three, with the lowest unit costs that each host measured.")

@@ -135,6 +135,24 @@ func TestReportOfKnownRecords(t *testing.T) {
 	require.NoError(t, xml.Unmarshal([]byte(report.formatPlot()), &struct{}{}))
 }
 
+func TestFloorIncludesOwnStealTimeAndThatOfTheQuorum(t *testing.T) {
+	// The bare burn takes 1 s.
+	report, err := Build(writeRun(t, keepFiles))
+	require.NoError(t, err)
+	expectNumbers(t, map[string][2]Number{"last above the floor": {report.Handovers[0].AboveFloor.Max, 1}})
+
+	// With member 0 paused, all wait for the member with 2 s of steal time.
+	report, err = Build(writeRun(t, func(files [][]record.Entry) [][]record.Entry {
+		files[0] = slices.Insert(files[0], 7, record.Entry{At: time.Second, Process: record.ProcessPaused})
+		for _, entries := range files {
+			findEntry(entries, func(entry record.Entry) bool { return entry.Phase == api.PhaseDone }).At = 5 * time.Second
+		}
+		return files
+	}))
+	require.NoError(t, err)
+	expectNumbers(t, map[string][2]Number{"last above the quorum's floor": {report.Handovers[0].AboveFloor.Max, 1}})
+}
+
 func TestTimelineSurvivesAPowerLoss(t *testing.T) {
 	report, err := Build(writeRun(t, func(files [][]record.Entry) [][]record.Entry {
 		entries := files[hostCount-1]
