@@ -128,3 +128,25 @@ first window had speeds of 0.29 and 0.32. A moderate gain now needs two consecut
 The test failed again, with a first window of 0.08, and the cause was no noise. Starting a child took 289 ms on average and up to 504 ms, in 1fc052b
 too. The Go scheduler sleeps for 3 µs before it steals a goroutine, and the child's timer slack of 500 ms applies to that sleep. I inferred that from
 the upper limit and did not trace it. With one `Gosched` that avoids the steal, a start takes 1.1 ms.
+
+## Idle cores on machines with steal time
+
+In [a run with 178.5 s of burn](time-after-the-redesign.md#threshold-dealers-with-the-full-burn), the cores of ordinary members were idle for 0.1 to 5 s while burns remained, and one for 23 s.
+A packet whose handling meets steal time looks like a co-tenant's time slice. Each such pause then slept until `/proc/stat` showed idle time, which takes 10 to 20 ms.
+
+The first idea was to classify better, by the thread's run-queue delay. But the kernel counts that on the run queue's clock, which includes steal time, so a stolen
+preemption inflates it as well (by reasoning; this machine has no steal time). The chosen rule makes a wrong classification cheap instead. An idle-priority thread that wakes preempts nobody, so
+the pause is a loop of short sleeps that ends when they are no longer followed by a wait in the run queue. The thread is runnable for nearly the whole pause. Steal time
+inside a probe costs one more probe, during which the core was not idle.
+
+The new co-tenant `short` reproduces the fault without a hypervisor: 1 ms of work every 20 ms on average, so the least wall time per burn is 1.05.
+`bench/pacing -designs idle-child -burn 2.5s -jobs 2 -heartbeat 200ms`, side by side on a core each, median (worst) of three:
+
+| A pause ends after | Wall time per burn, beside `short` | 200 ms job in another cgroup, ms |
+|---|---|---|
+| Idle time in `/proc/stat`, as before | 1.30 to 1.37 (1.38) | 206 (206) |
+| One probe of 20 µs without delay (one run) | | 368 |
+| 8 probes of 20 µs | 1.06 (1.06) | 209 (222) |
+| **4 probes of 80 µs** | 1.06 (1.07) | 206 (207) |
+
+I expected one probe to suffice, as it did in a C program. In the child a fifth of the probes ran at once on a busy core, probably because they met the end of a time slice.

@@ -26,6 +26,8 @@ const (
 	heartbeatGarbage = 16 << 10
 	coTenantJob      = 200 * time.Millisecond
 	burstyPeriod     = time.Second
+	shortJob         = time.Millisecond
+	shortJobInterval = 20 * time.Millisecond
 )
 
 var (

@@ -12,7 +12,7 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/system/pacer/burner"
 )
 
-var coTenants = []string{"none", "bursty", "saturating"}
+var coTenants = []string{"none", "bursty", "saturating", "short"}
 
 // runNode echoes heartbeats on the socket that is its standard input while
 // design runs. It prints an empty line at the start, and the elapsed nanoseconds at the end.
@@ -48,6 +48,10 @@ func echoHeartbeats(connection net.Conn) error {
 
 // runCoTenant prints the wall time of each job until it is killed.
 func runCoTenant(kind string) {
+	for kind == "short" { // The burn sees such jobs as it sees a packet's handling that steal time lengthens.
+		burner.BurnCPU(shortJob)
+		time.Sleep(rand.N(2 * shortJobInterval))
+	}
 	for kind != "none" {
 		startedAt := time.Now()
 		burner.BurnCPU(coTenantJob)

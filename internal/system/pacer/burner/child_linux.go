@@ -28,7 +28,7 @@ func init() {
 	name := []byte(ProcessName + "\x00")
 	_, _, _ = syscall.RawSyscall(syscall.SYS_PRCTL, syscall.PR_SET_NAME, uintptr(unsafe.Pointer(&name[0])), 0) // Cosmetic.
 	// The inherited timer slack suits the runtime's threads, but would lengthen the pauses of this one.
-	_, _, _ = syscall.RawSyscall(syscall.SYS_PRCTL, syscall.PR_SET_TIMERSLACK, uintptr(50*time.Microsecond), 0)
+	_, _, _ = syscall.RawSyscall(syscall.SYS_PRCTL, syscall.PR_SET_TIMERSLACK, uintptr(time.Microsecond), 0)
 	if mode == yieldingMode {
 		startExitThread()
 		serveRequests(new(yielder).burnCPU)

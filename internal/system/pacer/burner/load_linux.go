@@ -54,11 +54,10 @@ func sumCoreTimes(stat []byte, affinity []uint64, fields ...int) (sum time.Durat
 	return sum
 }
 
-// readRunnableCount returns the machine's runnable threads, this one included, or 0 if /proc/loadavg is unreadable.
-func readRunnableCount() int {
+// readRunQueueDelay returns how long the calling thread has waited for a core, or 0 if the kernel does not report it.
+func readRunQueueDelay() time.Duration {
 	var buffer [64]byte
-	line, _ := cutAt(readFile("/proc/loadavg", buffer[:]), '/')
-	return parseField(line, 3)
+	return time.Duration(parseField(readFile("/proc/thread-self/schedstat", buffer[:]), 1))
 }
 
 // readFile returns the part of the file that fits into buffer, or nothing after an error.

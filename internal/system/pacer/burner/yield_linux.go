@@ -1,7 +1,6 @@
 package burner
 
 import (
-	"runtime"
 	"syscall"
 	"time"
 	"unsafe"
@@ -16,8 +15,13 @@ const (
 	contendedCount   = 2
 	maxPreemptionGap = 15 * time.Millisecond
 	// A pause lasts until a core is free, or for maxPause. The burn that follows then costs the co-tenant a time slice.
-	maxPause        = 250 * time.Millisecond
-	minPollInterval = 300 * time.Microsecond
+	maxPause = 250 * time.Millisecond
+	// probeSleep is long enough for the thread to leave the core.
+	probeSleep = 80 * time.Microsecond
+	// maxFreeCoreDelay is the longest time in the run queue of a thread that wakes on an idle core.
+	maxFreeCoreDelay = 50 * time.Microsecond
+	// freeProbeCount consecutive probes show a free core. A single one may wake just as a time slice ends.
+	freeProbeCount = 4
 	// Pauses may exceed half of the time by maxPauseExcess. Beyond that the competitor is no burst, and may be another
 	// burn, so the core is shared without pauses for sharingPeriod.
 	maxPauseExcess = time.Second
@@ -49,7 +53,7 @@ func (y *yielder) burnCPU(duration time.Duration) (burned time.Duration) {
 		}
 		isContended := y.recordQuantum(cpu-previousCPU, elapsed, readSwitchCount())
 		if isContended && burned < duration && wall.After(y.sharingEnd) {
-			waitForFreeCore()
+			waitForFreeCore(probeCore)
 			y.recordPause(wall, time.Now())
 			cpu, wall = readThreadClock(), time.Now()
 		}
@@ -90,22 +94,23 @@ func (y *yielder) recordPause(start, end time.Time) {
 	}
 }
 
-// waitForFreeCore returns at once if nothing else is runnable. That count covers the whole machine,
-// so a process that is pinned to part of a busy one waits for the idle time of its own cores to advance.
-func waitForFreeCore() {
-	var idleTime, idleCheckAt time.Duration
-	for paused := time.Duration(0); paused < maxPause && readRunnableCount() > runtime.NumCPU(); {
-		if paused >= idleCheckAt {
-			previous := idleTime
-			idleTime = ReadIdleTime()
-			if paused > 0 && idleTime > previous {
-				return
-			}
-			idleCheckAt = paused + statTick
+// waitForFreeCore returns when the thread repeatedly wakes from a short sleep and runs at once. An idle-priority thread that
+// wakes preempts nobody, in any cgroup, so on a busy core it waits in the run queue. A pause is spent there, and not asleep:
+// one that was needless, or that outlasts its cause, leaves the core idle only for the last probes.
+func waitForFreeCore(probe func() (delay time.Duration)) {
+	start := time.Now()
+	for freeCount := 0; freeCount < freeProbeCount && time.Since(start) < maxPause; {
+		freeCount++
+		if probe() > maxFreeCoreDelay {
+			freeCount = 0
 		}
-		step := min(minPollInterval+paused/8, statTick)
-		paused += step
-		interval := syscall.NsecToTimespec(int64(step))
-		_, _, _ = syscall.RawSyscall(syscall.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&interval)), 0, 0) // A signal only shortens the pause.
 	}
+}
+
+// probeCore sleeps for probeSleep, and returns how long the thread then waited for a core.
+func probeCore() time.Duration {
+	previous := readRunQueueDelay()
+	interval := syscall.NsecToTimespec(int64(probeSleep))
+	_, _, _ = syscall.RawSyscall(syscall.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&interval)), 0, 0) // A signal only shortens the pause.
+	return readRunQueueDelay() - previous
 }

@@ -1,8 +1,14 @@
 package burner
 
 import (
+	"runtime"
+	"sync"
+	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 func TestOnlyRepeatedPreemptionIsContention(t *testing.T) {
@@ -29,9 +35,57 @@ func TestOnlyRepeatedPreemptionIsContention(t *testing.T) {
 	}
 }
 
-func TestRunnableCountIncludesTheCaller(t *testing.T) {
-	if count := readRunnableCount(); count < 1 {
-		t.Errorf("runnable count is %d, expected at least 1", count)
+func TestPauseEndsAfterConsecutiveProbesWithoutDelay(t *testing.T) {
+	const slice = 3 * time.Millisecond
+	for name, delays := range map[string][]time.Duration{
+		"a free core":           {0, 0, 0, 0},
+		"a job of three slices": {slice, 0, slice, 0, 0, 0, slice, 0, 0, 0, 0},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var probeCount int
+			waitForFreeCore(func() time.Duration {
+				probeCount++
+				return delays[probeCount-1]
+			})
+			if probeCount != len(delays) {
+				t.Errorf("%s: the pause took %d probes, expected %d", name, probeCount, len(delays))
+			}
+		})
+	}
+}
+
+func TestRunQueueDelayGrowsBesideBusyThreads(t *testing.T) {
+	if syscall.Access("/proc/thread-self/schedstat", syscall.F_OK) != nil {
+		t.Skip("the kernel lacks CONFIG_SCHED_INFO")
+	}
+	var firstCore, allowed unix.CPUSet
+	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
+		t.Fatal(err)
+	}
+	for core := 0; firstCore.Count() == 0; core++ {
+		if allowed.IsSet(core) {
+			firstCore.Set(core)
+		}
+	}
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
+	delays := make(chan time.Duration)
+	var pinned sync.WaitGroup
+	pinned.Add(2)
+	for range 2 {
+		go func() {
+			runtime.LockOSThread() // The pinned thread ends with the goroutine.
+			if err := unix.SchedSetaffinity(0, &firstCore); err != nil {
+				t.Error(err)
+			}
+			initial := readRunQueueDelay()
+			pinned.Done()
+			pinned.Wait()
+			BurnCPU(50 * time.Millisecond)
+			delays <- readRunQueueDelay() - initial
+		}()
+	}
+	if delay := <-delays + <-delays; delay <= maxFreeCoreDelay {
+		t.Errorf("two busy threads on one core waited for %s, expected more than %s", delay, maxFreeCoreDelay)
 	}
 }
 
