@@ -5,10 +5,9 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"net/http"
-	"time"
 
-	"github.com/tuvara-chain/tuvara/beacon"
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/verifier"
 )
 
 const (
@@ -18,17 +17,12 @@ const (
 	MaxMessageSize = 64 << 10
 )
 
-// Handover is the statement of PreviousEpoch's committee that Epoch has replaced it.
-type Handover struct {
-	PreviousEpoch uint64             `json:"previous_epoch"`
-	Epoch         uint64             `json:"epoch"`
-	CeremonyID    chain.Hash         `json:"ceremony_id"`
-	GroupKey      chain.Point        `json:"group_key"`
-	EpochStart    time.Time          `json:"epoch_start"`
-	BeaconPeriod  chain.BeaconPeriod `json:"beacon_period"`
-	// Signature is under the group key of PreviousEpoch, and covers the other fields except PreviousEpoch.
-	Signature beacon.Signature `json:"signature"`
-}
+type (
+	// Handover is the statement of a committee that an epoch has replaced it.
+	Handover = verifier.Handover
+	// MessageSignature is a committee's signature of a message that the chain has released.
+	MessageSignature = verifier.SignedMessage
+)
 
 // HandoversReply is the reply to GET /v1/handovers.
 type HandoversReply struct {
@@ -44,15 +38,6 @@ type MessageRequest struct {
 type MessageReply struct {
 	// MessageHash is the SHA-256 of the message.
 	MessageHash chain.Hash `json:"message_hash"`
-}
-
-// MessageSignature is a committee's signature of a message that the chain has released.
-type MessageSignature struct {
-	Epoch uint64 `json:"epoch"`
-	Index uint64 `json:"index"`
-	// MessageHash is the SHA-256 of the message.
-	MessageHash chain.Hash       `json:"message_hash"`
-	Signature   beacon.Signature `json:"signature"`
 }
 
 func formatMessagePath(epoch, index uint64) string {
@@ -73,7 +58,7 @@ func (c *Client) ListHandovers(ctx context.Context, afterEpoch uint64) ([]Handov
 }
 
 // ReleaseMessage lets the node sign message as number index of an epoch. It is durable and idempotent. An unknown epoch is
-// ErrNotFound. Another message for the same index is ErrConflict, and so is an epoch that is cancelled or predates protocol version 3.
+// ErrNotFound. Another message for the same index is ErrConflict, and so is an epoch that is cancelled.
 func (c *Client) ReleaseMessage(ctx context.Context, epoch, index uint64, message []byte) error {
 	_, err := sendJSON(ctx, c, http.MethodPut, formatMessagePath(epoch, index), MessageRequest{Message: message},
 		func(reply MessageReply) bool { return reply.MessageHash == sha256.Sum256(message) })

@@ -8,6 +8,7 @@ import (
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/committee"
 	"github.com/tuvara-chain/tuvara/internal/protocol/handover"
+	"github.com/tuvara-chain/tuvara/internal/protocol/threshold"
 	"github.com/tuvara-chain/tuvara/internal/timing"
 )
 
@@ -106,7 +107,7 @@ func (e *epochState) getWeight(id chain.ValidatorID) committee.Weight {
 
 // isWellSized reports whether encoded has one signature for each share of the member at position signer.
 func (e *epochState) isWellSized(signer int, encoded []byte) bool {
-	return e.committee.IsMember(signer) && len(encoded) == int(e.committee.GetWeight(signer))*int(selectEncoding(e.Announcement))
+	return e.committee.IsMember(signer) && len(encoded) == int(e.committee.GetWeight(signer))*int(threshold.SelectEncoding(e.Announcement))
 }
 
 func (e *epochState) update(epoch Epoch) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/committee"
+	"github.com/tuvara-chain/tuvara/internal/protocol/threshold"
 	"github.com/tuvara-chain/tuvara/internal/timing"
 )
 
@@ -112,8 +113,7 @@ type Job struct {
 	// ownPartial is the result of jobSign.
 	ownPartial []byte
 	isValid    bool
-	// isKeyInconsistent means that valid partials gave an invalid aggregate, which takes a malformed certificate.
-	isKeyInconsistent bool
+	outcome    threshold.Outcome
 	// partialValidity is nil unless an aggregate of this round has failed.
 	partialValidity map[int]bool
 }
@@ -264,55 +264,12 @@ func (j *Job) estimateWeightCost() time.Duration {
 	return time.Duration(j.committee.GetWeight(signer)-1) * shareCost
 }
 
-// aggregatePartials verifies only the aggregate until that fails once, and from then on the partials that it needs, in
-// batches. A round therefore costs at most two aggregations, and each member is in one batch.
 func (j *Job) aggregatePartials() {
-	if j.partialValidity == nil {
-		selected, _ := j.selectPartials()
-		j.computeAggregate(selected)
-		if j.isValid {
-			return
-		}
-		j.partialValidity = map[int]bool{}
+	aggregation := threshold.Aggregation[uint64]{
+		Keys: j.keys, Committee: j.committee, Subject: j.pending.Round, Partials: j.partials, Validity: j.partialValidity,
 	}
-	for {
-		selected, canSign := j.selectPartials()
-		if j.verifyPartials(selected) {
-			if canSign {
-				j.computeAggregate(selected)
-				j.isKeyInconsistent = !j.isValid
-			}
-			return
-		}
-	}
-}
-
-// selectPartials returns the first partials that are not known to be invalid, until they weigh the threshold.
-func (j *Job) selectPartials() (selected []Partial, canSign bool) {
-	signers := j.committee.NewSet()
-	for _, partial := range j.partials {
-		if isValid, isKnown := j.partialValidity[partial.Signer]; (isValid || !isKnown) && !signers.CanSign() {
-			signers.Add(partial.Signer)
-			selected = append(selected, partial)
-		}
-	}
-	return selected, signers.CanSign()
-}
-
-// verifyPartials records the validity of those partials that are not yet verified.
-func (j *Job) verifyPartials(partials []Partial) (areValid bool) {
-	unverified := slices.DeleteFunc(slices.Clone(partials), func(partial Partial) bool { return j.partialValidity[partial.Signer] })
-	invalid := j.keys.FindInvalid(j.pending.Round, unverified)
-	for _, partial := range unverified {
-		j.partialValidity[partial.Signer] = !slices.Contains(invalid, partial.Signer)
-	}
-	return len(invalid) == 0
-}
-
-func (j *Job) computeAggregate(partials []Partial) {
-	signature, err := j.keys.Aggregate(partials)
-	j.signature = signature
-	j.isValid = err == nil && j.keys.Verify(j.pending.Round, signature)
+	j.signature, j.outcome = aggregation.Run()
+	j.partialValidity = aggregation.Validity
 }
 
 // HandleJob applies the result of a job that has run.
@@ -347,10 +304,10 @@ func (m *Machine) HandleJob(now timing.Instant, job *Job) Output {
 	case job.kind == jobVerify:
 		m.outbox.counters.Received++
 		m.rounds.completeRound(p, job.candidate.signature, false)
-	case job.isValid:
+	case job.outcome == threshold.OutcomeSigned:
 		m.outbox.counters.Aggregated++
 		m.rounds.completeRound(p, job.signature, true)
-	case job.isKeyInconsistent:
+	case job.outcome == threshold.OutcomeInconsistentKey:
 		clear(p.partials)
 		p.partialWeight = 0
 	default:

@@ -2,13 +2,13 @@ package beacon
 
 import (
 	"cmp"
-	"math"
 	"math/big"
 	"slices"
 	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/committee"
+	"github.com/tuvara-chain/tuvara/internal/protocol/threshold"
 )
 
 // peerTable knows this node's connections, and selects the recipients of messages among them.
@@ -108,10 +108,8 @@ type rankedRoute struct {
 	rank  float64
 }
 
-// rankRoute turns uniform into an exponential variable whose rate is weight. Ascending ranks are then a draw by weight
-// without replacement, so a member gains nothing by splitting its weight. Equal weights keep the order of uniform.
 func rankRoute(route Route, uniform uint64, weight committee.Weight) rankedRoute {
-	return rankedRoute{route, -math.Log1p(-float64(uniform)/(1<<64)) / float64(weight)}
+	return rankedRoute{route, threshold.ComputeRank(uniform, weight)}
 }
 
 // selectRanks sorts ranked, and returns its first count routes.

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/protocol/threshold"
 	"github.com/tuvara-chain/tuvara/internal/timing"
 )
 
@@ -70,7 +71,7 @@ func (c *collector) handlePartial(e *epochState, sender chain.ValidatorID, messa
 // A budget does not grow with the weight, and the frames of a weight of f would exceed it at two rounds per second.
 func (c *collector) refundFurtherShares(e *epochState, sender chain.ValidatorID, message Message) {
 	signer := e.positions[sender]
-	byteCount := len(message.Partial) - int(selectEncoding(e.Announcement))
+	byteCount := len(message.Partial) - int(threshold.SelectEncoding(e.Announcement))
 	distance := max(message.Round, e.marks.due) - min(message.Round, e.marks.due)
 	if byteCount > 0 && distance <= currentRoundCount && message.Round > e.refundedRounds[signer] && e.isWellSized(signer, message.Partial) {
 		e.refundedRounds[signer] = message.Round

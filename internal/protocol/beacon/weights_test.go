@@ -255,7 +255,7 @@ func TestRoundsThatShareACacheSlotKeepTheirMessages(t *testing.T) {
 	member := newWeightedMember(chain.ChainPaced, 1, 1, 1, 1) // t is 2.
 	keys, rounds := member.peerKeys[0], []uint64{0, hashedRoundCount, 1, 1 + hashedRoundCount}
 	for _, signedRound := range rounds {
-		signature, err := keys.Aggregate([]Partial{{2, keys.Sign(signedRound)}, {3, member.peerKeys[1].Sign(signedRound)}})
+		signature, err := keys.Aggregate([]Partial{{Signer: 2, Encoded: keys.Sign(signedRound)}, {Signer: 3, Encoded: member.peerKeys[1].Sign(signedRound)}})
 		if err != nil || !keys.VerifyRounds([]SignedRound{{Round: signedRound, Signature: signature}}) {
 			t.Fatalf("the aggregate of round %d is invalid, with error %v", signedRound, err)
 		}
