@@ -1,6 +1,7 @@
 package dkg
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/curve"
 	"github.com/tuvara-chain/tuvara/internal/curve/secret"
 	"github.com/tuvara-chain/tuvara/internal/dkg/layout"
+	"github.com/tuvara-chain/tuvara/internal/dkg/proof"
 )
 
 // checkHeader makes every check that needs no secret. It decodes the header into commitments, which are on the curve but may
@@ -17,19 +19,48 @@ func (s *Session) checkHeader(dealer int, header []byte, commitments *curve.Poly
 	if err := s.decodeCommitments(commitments, header); err != nil {
 		return nil, err
 	}
-	fields, _ := layout.SplitDealing(header, s.threshold, 0) // Every caller has checked the size.
-	ephemeralKey, err = secret.DecodeUncompressedKey([curve.UncompressedSize]byte(fields.EphemeralKey))
-	if err != nil {
-		return nil, fmt.Errorf("ephemeral key: %w", err)
+	ephemeralKeys, errs := s.checkProofs([]*Part{{dealer: dealer, header: header}})
+	return ephemeralKeys[0], errs[0]
+}
+
+// checkProofs returns, for each part, either its ephemeral key or the fault in that key, the constant term or their proofs.
+func (s *Session) checkProofs(parts []*Part) (ephemeralKeys []*secret.PublicKey, errs []error) {
+	errs = make([]error, len(parts))
+	keyPoints, constantTerms, proofs := make([]bls.G1Affine, len(parts)), make([]bls.G1Affine, len(parts)), make([][]byte, 0, 2*len(parts))
+	for position, part := range parts {
+		fields, _ := layout.SplitDealing(part.header, s.threshold, 0) // Every caller has checked the size.
+		var keyError, termError error
+		keyPoints[position], keyError = curve.DecodeCurvePoint([curve.UncompressedSize]byte(fields.EphemeralKey))
+		constantTerms[position], termError = curve.DecodeCurvePoint(*fields.Commitment(0))
+		if err := cmp.Or(keyError, termError); err != nil {
+			errs[position] = fmt.Errorf("ephemeral key or constant term: %w", err)
+		}
+		proofs = append(proofs, fields.EphemeralKeyProof, fields.ConstantTermProof)
 	}
-	if !s.newEphemeralKeyStatement(dealer, ephemeralKey.Point).Verify(fields.EphemeralKeyProof) {
-		return nil, errors.New("proof of knowledge of the ephemeral key is invalid")
+	ephemeralKeys = secret.NewPublicKeys(keyPoints)
+	statements := make([]proof.Statement, 0, len(proofs))
+	for position, clearedTerm := range curve.ClearCofactors(constantTerms) {
+		if ephemeralKeys[position] == nil {
+			errs[position] = cmp.Or(errs[position], errors.New("ephemeral key is the identity, or outside the prime-order subgroup"))
+			proofs[2*position] = nil // A proof's points must be in the subgroup.
+		}
+		dealer := parts[position].dealer
+		statements = append(statements, s.newEphemeralKeyStatement(dealer, keyPoints[position]), s.newConstantTermStatement(dealer, clearedTerm))
 	}
-	constantTerm, _ := curve.DecodeCurvePoint(*fields.Commitment(0)) // It is valid, like all commitments.
-	if !s.newConstantTermStatement(dealer, constantTerm).Verify(fields.ConstantTermProof) {
-		return nil, errors.New("proof of knowledge of the constant term is invalid")
+	isProven := proof.VerifyAll(statements, proofs)
+	for position := range parts {
+		switch {
+		case errs[position] != nil:
+		case !isProven[2*position]:
+			errs[position] = errors.New("proof of knowledge of the ephemeral key is invalid")
+		case !isProven[2*position+1]:
+			errs[position] = errors.New("proof of knowledge of the constant term is invalid")
+		default:
+			continue
+		}
+		ephemeralKeys[position] = nil
 	}
-	return ephemeralKey, nil
+	return ephemeralKeys, errs
 }
 
 // decodeCommitments fills commitments, so that a batch needs one buffer and not a decoded copy of each dealing.

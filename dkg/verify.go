@@ -2,6 +2,7 @@ package dkg
 
 import (
 	"fmt"
+	"iter"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -112,23 +113,19 @@ func (s *Session) verifyBatch(recipient int, encryptionSecret *EncryptionSecret,
 	}
 	verdicts := make([]Verdict, len(parts))
 	if len(parts) < minCombinedCount {
-		for position, part := range parts {
-			if next := b.openPart(part, &verdicts[position]); next != nil {
-				b.checkDecodedCandidate(next)
-			}
+		for next := range b.openParts(parts, verdicts) {
+			b.checkDecodedCandidate(next)
 		}
 		return verdicts, nil
 	}
 	combination, subtotal := curve.NewCombination(len(parts), s.threshold), &Subtotal{}
 	var candidates []*candidate
 	var combinedShare secret.Scalar
-	for position, part := range parts {
-		if next := b.openPart(part, &verdicts[position]); next != nil {
-			next.weight = combination.Add(b.commitments)
-			combinedShare = combinedShare.Add(next.combinedShare.Multiply(secret.ReduceScalar(next.weight.Bytes())))
-			candidates = append(candidates, next)
-			subtotal.parts = append(subtotal.parts, part)
-		}
+	for next := range b.openParts(parts, verdicts) {
+		next.weight = combination.Add(b.commitments)
+		combinedShare = combinedShare.Add(next.combinedShare.Multiply(secret.ReduceScalar(next.weight.Bytes())))
+		candidates = append(candidates, next)
+		subtotal.parts = append(subtotal.parts, next.part)
 	}
 	var combinedCommitments []bls.G1Affine
 	combinedCommitments, subtotal.sum = combination.ComputeSums()
@@ -138,21 +135,38 @@ func (s *Session) verifyBatch(recipient int, encryptionSecret *EncryptionSecret,
 	return verdicts, subtotal
 }
 
-// openPart checks the header and decrypts the shares. It returns nil if that already gives a complaint.
-func (b *batch) openPart(part *Part, verdict *Verdict) *candidate {
-	ephemeralKey, err := part.session.checkHeader(part.dealer, part.header, b.commitments)
-	if err != nil {
-		verdict.Complaint = newMalformedComplaint()
-		return nil
+// openParts checks the headers and decrypts the shares. It yields each part for which that gives no complaint, while that part
+// is the one that was decoded last.
+func (b *batch) openParts(parts []*Part, verdicts []Verdict) iter.Seq[*candidate] {
+	return func(yield func(*candidate) bool) {
+		// Each part has two proofs. Chunks of equal length leave no short one.
+		chunkCount := (2*len(parts) + curve.MaxLockstepCount - 1) / curve.MaxLockstepCount
+		for chunk := range chunkCount {
+			start, end := chunk*len(parts)/chunkCount, (chunk+1)*len(parts)/chunkCount
+			keys, _ := parts[start].session.checkProofs(parts[start:end])
+			for offset, sharedPoint := range b.encryptionSecret.scalar.ComputeSharedPoints(keys...) {
+				next := &candidate{part: parts[start+offset], verdict: &verdicts[start+offset], sharedPoint: sharedPoint}
+				if b.openCandidate(next, keys[offset]) && !yield(next) {
+					return
+				}
+			}
+		}
 	}
-	next := &candidate{part: part, verdict: verdict, ephemeralKey: ephemeralKey.Point}
-	next.sharedPoint = b.encryptionSecret.scalar.ComputeSharedPoint(ephemeralKey)
-	verdict.Shares = part.decryptShares(next.ephemeralKey, next.sharedPoint)
-	if next.combinedShare, err = b.equation.combineShares(verdict.Shares); err != nil {
-		b.rejectCandidate(next)
-		return nil
+}
+
+// openCandidate returns false if it has set a complaint. ephemeralKey is the result of checkProofs.
+func (b *batch) openCandidate(c *candidate, ephemeralKey *secret.PublicKey) bool {
+	if ephemeralKey == nil || c.part.session.decodeCommitments(b.commitments, c.part.header) != nil {
+		c.verdict.Complaint = newMalformedComplaint()
+		return false
 	}
-	return next
+	c.ephemeralKey = ephemeralKey.Point
+	c.verdict.Shares = c.part.decryptShares(c.ephemeralKey, c.sharedPoint)
+	var err error
+	if c.combinedShare, err = b.equation.combineShares(c.verdict.Shares); err != nil {
+		b.rejectCandidate(c)
+	}
+	return err == nil
 }
 
 func (b *batch) rejectCandidate(c *candidate) {
@@ -169,7 +183,7 @@ func (b *batch) checkDecodedCandidate(c *candidate) bls.G1Jac {
 }
 
 func (b *batch) decodeCandidate(c *candidate) {
-	_ = c.part.session.decodeCommitments(b.commitments, c.part.header) // openPart has decoded them before.
+	_ = c.part.session.decodeCommitments(b.commitments, c.part.header) // openCandidate has decoded them before.
 }
 
 // findInvalid rejects the candidates that cause the combination's residual. Plain sums of random groups cost a fifth of a

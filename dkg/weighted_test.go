@@ -13,6 +13,7 @@ import (
 
 	"github.com/tuvara-chain/tuvara/beacon"
 	"github.com/tuvara-chain/tuvara/dkg"
+	"github.com/tuvara-chain/tuvara/internal/curve"
 	"github.com/tuvara-chain/tuvara/internal/dkg/dkgtest"
 	"github.com/tuvara-chain/tuvara/internal/require"
 )
@@ -136,6 +137,47 @@ func TestBatchComplainsAboutExactlyTheFaultyDealings(t *testing.T) {
 				require.NoError(t, session.VerifyComplaint(position+1, dealings[position], recipient, verdict.Complaint))
 			}
 		})
+	}
+}
+
+func TestVerdictsKeepTheirPositionsAcrossChunks(t *testing.T) {
+	committee := getWeightedCommittee()
+	session, honest := committee.Session, verifyDealings(t, committee, committee.Dealings, 2)
+	faults := dkgtest.ListDealingFaults()[2:]
+	const faultInterval = 37
+	parts := make([]*dkg.Part, curve.MaxLockstepCount+3)
+	for position := range parts {
+		dealing := committee.Dealings[position%len(honest)]
+		if position%faultInterval == 0 {
+			dealing = dkgtest.CorruptDealing(session, dealing, faults[position/faultInterval%len(faults)])
+		}
+		parts[position] = dkgtest.ExtractPart(session, position%len(honest)+1, dealing, 2)
+	}
+	verdicts, _, err := session.VerifyParts(2, committee.Secrets[1], parts)
+	require.NoError(t, err)
+	for position, verdict := range verdicts {
+		isFaulty := position%faultInterval == 0
+		if isFaulty != (verdict.Complaint != nil) || isFaulty == slices.Equal(verdict.Shares, honest[position%len(honest)].Shares) {
+			t.Fatalf("part %d has %d shares and the complaint %x, but isFaulty is %t", position, len(verdict.Shares), verdict.Complaint, isFaulty)
+		}
+	}
+}
+
+func TestDealingReachesEveryMemberAcrossChunks(t *testing.T) {
+	const keylessMember = 3
+	secrets, keys := make([]*dkg.EncryptionSecret, curve.MaxLockstepCount+2), make([][48]byte, curve.MaxLockstepCount+2)
+	for position := range secrets {
+		secrets[position] = dkg.DeriveEncryptionSecret(dkgtest.DeriveSeed(t.Name(), "encryption", position))
+		keys[position] = secrets[position].PublicKey()
+	}
+	keys[keylessMember-1] = [48]byte{}
+	session, err := dkg.NewSession([32]byte{}, 2, keys)
+	require.NoError(t, err)
+	dealing := session.Deal(1, [32]byte{})
+	for position, secret := range secrets {
+		if _, complaint := session.VerifyDealing(1, dealing, position+1, secret); (complaint != nil) != (position+1 == keylessMember) {
+			t.Fatalf("member %d has the complaint %x, expected one only from member %d", position+1, complaint, keylessMember)
+		}
 	}
 }
 

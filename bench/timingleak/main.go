@@ -65,7 +65,7 @@ func main() {
 		{"hash to a scalar", func(share dkg.Share) { secret.HashToScalar("test", share[:]) }},
 		{"share decoding", func(share dkg.Share) { secret.DecodeScalar(share) }},
 		{"public share", func(share dkg.Share) { share.PublicShare() }},
-		{"Diffie-Hellman", func(share dkg.Share) { secret.ReduceScalar(share).ComputeSharedPoint(key) }},
+		{"Diffie-Hellman", func(share dkg.Share) { secret.ReduceScalar(share).ComputeSharedPoints(key) }},
 		{"signature", func(share dkg.Share) { beacon.Sign(share, message) }},
 		{"signatures of 6 shares", func(share dkg.Share) { beacon.SignShares(1, slices.Repeat([]dkg.Share{share}, 6), message) }},
 	} {

@@ -69,8 +69,8 @@ func (a *Adder) addLanes() bool {
 			next.target, next.source = target, source
 			if target == source {
 				lanes.Multiply(&next.numerator, &source.x, &source.x)
-				lanes.Multiply(&next.numerator, &next.numerator, &constants.three)
-				lanes.Multiply(&next.denominator, &source.y, &constants.two)
+				lanes.Multiply(&next.numerator, &next.numerator, &constants.threeHalves)
+				next.denominator = source.y
 			} else {
 				lanes.Subtract(&next.numerator, &source.y, &target.y)
 				lanes.Subtract(&next.denominator, &source.x, &target.x)

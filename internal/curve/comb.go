@@ -32,23 +32,6 @@ var twistFactors = func() (factors bls.G2Affine) {
 // SeedPowers holds Seed^j * P at index j, for a subgroup point P. With them a multiplication needs 64 doublings, not 255.
 type SeedPowers[C Coordinate] [DigitCount]Affine[C]
 
-// ComputeG1SeedPowers also reports whether point, which must be on the curve, is in G1. The subgroup check
-// Seed^2 * P = -lambda^2 * P computes Seed * P on its way, so the powers cost nothing more.
-func ComputeG1SeedPowers(point bls.G1Affine) (powers SeedPowers[fp.Element], isInSubgroup bool) {
-	multiplyBySeed := func(base bls.G1Affine) (product bls.G1Jac) {
-		product.FromAffine(&base).ClearCofactor(&product) // It multiplies by Seed + 1, without an endomorphism.
-		return *product.AddMixed(base.Neg(&base))
-	}
-	bases := [2]bls.G1Affine{point, ToAffine(multiplyBySeed(point))}
-	for index, base := range bases {
-		powers[index] = Affine[fp.Element](base)
-		powers[index+2].X.Mul(&base.X, &cubeRootOfUnity).Mul(&powers[index+2].X, &cubeRootOfUnity)
-		powers[index+2].Y.Neg(&base.Y)
-	}
-	secondPower := multiplyBySeed(bases[1])
-	return powers, secondPower.Equal(new(bls.G1Jac).FromAffine((*bls.G1Affine)(&powers[2])))
-}
-
 // ComputeG2SeedPowers requires a point in G2.
 func ComputeG2SeedPowers(point bls.G2Affine) (powers SeedPowers[bls.E2]) {
 	powers[0] = Affine[bls.E2](point)
@@ -70,14 +53,28 @@ func NewG1Comb(powers SeedPowers[fp.Element], blockCount int) Comb[fp.Element] {
 	return newComb(g1Field, powers, blockCount)
 }
 
+// NewG1Combs returns a comb of one block for each point.
+func NewG1Combs(powers []*SeedPowers[fp.Element]) []Comb[fp.Element] {
+	blocks, combs := make(Comb[fp.Element], len(powers)), make([]Comb[fp.Element], len(powers))
+	for block := range blocks {
+		blocks.setPowers(block, powers[block])
+		combs[block] = blocks[block : block+1]
+	}
+	blocks.computeSums(newCombBatch(g1Field, len(blocks)))
+	return combs
+}
+
 // NewG2Comb is NewG1Comb for G2.
 func NewG2Comb(powers SeedPowers[bls.E2], blockCount int) Comb[bls.E2] {
 	return newComb(g2Field, powers, blockCount)
 }
 
+func newCombBatch[C Coordinate](field *Field[C], blockCount int) *additionBatch[C] {
+	return &additionBatch[C]{field: field, pending: make([]pendingAddition[C], 0, blockCount<<(DigitCount-1))}
+}
+
 func newComb[C Coordinate](field *Field[C], powers SeedPowers[C], blockCount int) Comb[C] {
-	comb := make(Comb[C], blockCount)
-	batch := &additionBatch[C]{field: field, pending: make([]pendingAddition[C], 0, blockCount<<(DigitCount-1))}
+	comb, batch := make(Comb[C], blockCount), newCombBatch(field, blockCount)
 	for block := range comb {
 		for range min(block, 1) * DigitBits / blockCount {
 			for index := range powers {
@@ -85,18 +82,27 @@ func newComb[C Coordinate](field *Field[C], powers SeedPowers[C], blockCount int
 			}
 			batch.flush()
 		}
-		for index, power := range powers {
-			comb[block][1<<index] = power
-		}
+		comb.setPowers(block, &powers)
 	}
+	comb.computeSums(batch)
+	return comb
+}
+
+func (c Comb[C]) setPowers(block int, powers *SeedPowers[C]) {
+	for index, power := range powers {
+		c[block][1<<index] = power
+	}
+}
+
+// computeSums fills the entries that select more than one power.
+func (c Comb[C]) computeSums(batch *additionBatch[C]) {
 	for bit := 2; bit < 1<<DigitCount; bit *= 2 {
-		for block := range comb {
+		for block := range c {
 			for entry := 1; entry < bit; entry++ {
-				comb[block][bit+entry] = comb[block][bit]
-				batch.add(&comb[block][bit+entry], &comb[block][entry])
+				c[block][bit+entry] = c[block][bit]
+				batch.add(&c[block][bit+entry], &c[block][entry])
 			}
 		}
 		batch.flush()
 	}
-	return comb
 }

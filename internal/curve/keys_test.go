@@ -17,7 +17,7 @@ func TestKeyDecodersAcceptOnlyNonIdentitySubgroupPoints(t *testing.T) {
 			t.Fatalf("curve point does not round-trip: %v", err)
 		}
 		isValidKey := torsion.IsInfinity() && !point.IsInfinity()
-		_, uncompressedError := secret.DecodeUncompressedKey(point.RawBytes())
+		_, uncompressedError := secret.NewPublicKey(point)
 		_, compressedError := secret.DecodeCompressedKey(point.Bytes())
 		if (uncompressedError == nil) != isValidKey || (compressedError == nil) != isValidKey {
 			t.Fatalf("errors are %v and %v, but validity is %t", uncompressedError, compressedError, isValidKey)

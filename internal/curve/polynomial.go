@@ -45,7 +45,7 @@ func getCoefficientSize() int {
 	return int(unsafe.Sizeof(bls.G1Affine{}))
 }
 
-type laneConstants struct{ one, two, three, four, cubeRootOfUnity lanes.Vector }
+type laneConstants struct{ one, threeHalves, four, cubeRootOfUnity lanes.Vector }
 
 var getLaneConstants = sync.OnceValue(func() *laneConstants {
 	constants := &laneConstants{}
@@ -53,14 +53,63 @@ var getLaneConstants = sync.OnceValue(func() *laneConstants {
 		vector.SetElements(slices.Repeat([]fp.Element{element}, lanes.Count))
 		return vector
 	}
-	constants.one, constants.two = broadcast(fp.One()), broadcast(fp.NewElement(2))
-	constants.three, constants.four = broadcast(fp.NewElement(3)), broadcast(fp.NewElement(4))
+	threeHalves := fp.NewElement(3)
+	threeHalves.Halve()
+	constants.one, constants.threeHalves, constants.four = broadcast(fp.One()), broadcast(threeHalves), broadcast(fp.NewElement(4))
 	constants.cubeRootOfUnity = broadcast(cubeRootOfUnity)
 	return constants
 })
 
 // NewPolynomial returns the zero polynomial with length coefficients.
 func NewPolynomial(length int) *Polynomial { return &Polynomial{length: length} }
+
+func newPolynomialOf(points []bls.G1Affine) *Polynomial {
+	p := NewPolynomial(len(points))
+	p.setPoints(points)
+	return p
+}
+
+func (p *Polynomial) setPoints(points []bls.G1Affine) {
+	if !usesLanes || slices.Contains(points, bls.G1Affine{}) {
+		p.setForm(pointForm)
+		copy(p.points, points)
+		return
+	}
+	p.setForm(laneForm)
+	var xs, ys [lanes.Count]fp.Element
+	for position := range p.blocks {
+		for lane := range lanes.Count {
+			point := &points[p.getDegree(position, lane)]
+			xs[lane], ys[lane] = point.X, point.Y
+		}
+		p.blocks[position].x.SetElements(xs[:])
+		p.blocks[position].y.SetElements(ys[:])
+	}
+}
+
+// getDegree returns which coefficient a lane of the block at position holds.
+func (p *Polynomial) getDegree(position, lane int) int {
+	return min(position*lanes.Count+lane, p.length-1)
+}
+
+// gatherCoefficients sets the coefficient of each degree to that of table[entries[degree]].
+func (p *Polynomial) gatherCoefficients(table []*Polynomial, entries []int) {
+	if slices.ContainsFunc(table, func(entry *Polynomial) bool { return entry.form != laneForm }) {
+		p.setForm(pointForm)
+		for degree, entry := range entries {
+			p.points[degree] = table[entry].ListPoints()[degree]
+		}
+		return
+	}
+	p.setForm(laneForm)
+	for position := range p.blocks {
+		for lane := range lanes.Count {
+			source := &table[entries[p.getDegree(position, lane)]].blocks[position]
+			p.blocks[position].x.CopyLane(&source.x, lane)
+			p.blocks[position].y.CopyLane(&source.y, lane)
+		}
+	}
+}
 
 // setForm makes room for the coefficients, and leaves their values undefined.
 func (p *Polynomial) setForm(form form) {
@@ -98,7 +147,7 @@ func (p *Polynomial) decodeLanes(encoded []byte) bool {
 	var cube, difference lanes.Vector
 	for position := range p.blocks {
 		for lane := range lanes.Count {
-			point := encoded[min(position*lanes.Count+lane, p.length-1)*UncompressedSize:]
+			point := encoded[p.getDegree(position, lane)*UncompressedSize:]
 			xs[lane], ys[lane] = (*[fp.Bytes]byte)(point), (*[fp.Bytes]byte)(point[fp.Bytes:])
 		}
 		block := &p.blocks[position]

@@ -78,7 +78,7 @@ func main() {
 			"EvaluatePolynomial": func() { result = secret.EvaluatePolynomial([]secret.Scalar{scalar, scalar}, 7) },
 			"generator multiple": func() { result = scalar.MultiplyToPublic(curve.Generator) },
 			"base multiple":      func() { result = scalar.MultiplyToPublic(base) },
-			"ComputeSharedPoint": func() { result = scalar.ComputeSharedPoint(key) },
+			"shared points":      func() { result = scalar.ComputeSharedPoints(key, key) },
 			"1 signature":        func() { result = secret.SignPoint(messagePoint, scalar) },
 			"8 signatures":       func() { result = secret.SignPoint(messagePoint, slices.Repeat([]secret.Scalar{scalar}, 8)...) },
 		} {

@@ -151,6 +151,13 @@ func (v *Vector) GetElements() (elements [Count]fp.Element) {
 	return elements
 }
 
+// CopyLane sets one lane of v to that lane of source.
+func (v *Vector) CopyLane(source *Vector, lane int) {
+	for limb := range v {
+		v[limb][lane] = source[limb][lane]
+	}
+}
+
 // IsZero reports whether every lane is 0 modulo p.
 func (v *Vector) IsZero() bool {
 	for lane := range Count {

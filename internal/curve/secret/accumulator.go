@@ -17,8 +17,34 @@ type accumulator[C curve.Coordinate] struct {
 
 // multiplyComb returns scalar times the comb's point.
 func multiplyComb[C curve.Coordinate](group *group[C], comb curve.Comb[C], scalar Scalar) curve.Affine[C] {
-	a := &accumulator[C]{group: group, y: group.One}
-	digits, blockBits := scalar.splitIntoDigits(), curve.DigitBits/len(comb)
+	return multiplyCombs(group, []curve.Comb[C]{comb}, scalar)[0]
+}
+
+// multiplyCombs returns scalar times each comb's point, with one inversion. No point may be the identity, so either all products
+// are or none is.
+func multiplyCombs[C curve.Coordinate](group *group[C], combs []curve.Comb[C], scalar Scalar) []curve.Affine[C] {
+	a, digits := &accumulator[C]{group: group}, scalar.splitIntoDigits()
+	products, denominators, inverse := make([]curve.Affine[C], len(combs)), make([]C, len(combs)), group.One
+	for index, comb := range combs {
+		a.setProduct(comb, digits)
+		a.Multiply(&products[index].X, &a.x, &inverse)
+		a.Multiply(&products[index].Y, &a.y, &inverse)
+		a.Multiply(&inverse, &inverse, &a.z)
+		denominators[index] = a.z
+	}
+	// The identity has z = 0, and so becomes (0, 0).
+	a.Invert(&inverse, &inverse)
+	for index := len(combs) - 1; index >= 0; index-- {
+		a.Multiply(&products[index].X, &products[index].X, &inverse)
+		a.Multiply(&products[index].Y, &products[index].Y, &inverse)
+		a.Multiply(&inverse, &inverse, &denominators[index])
+	}
+	return products
+}
+
+func (a *accumulator[C]) setProduct(comb curve.Comb[C], digits [curve.DigitCount]uint64) {
+	*a = accumulator[C]{group: a.group, y: a.One}
+	blockBits := curve.DigitBits / len(comb)
 	for bit := blockBits - 1; bit >= 0; bit-- {
 		for block := range comb {
 			var entry uint64
@@ -31,11 +57,6 @@ func multiplyComb[C curve.Coordinate](group *group[C], comb curve.Comb[C], scala
 			a.double()
 		}
 	}
-	// The identity has z = 0, and so becomes (0, 0).
-	a.Invert(&a.z, &a.z)
-	a.Multiply(&a.x, &a.x, &a.z)
-	a.Multiply(&a.y, &a.y, &a.z)
-	return curve.Affine[C]{X: a.x, Y: a.y}
 }
 
 // addEntry reads every entry of block. Entry 0 has no affine form, so for it the sum with entry 1 is discarded.

@@ -27,8 +27,7 @@ const (
 )
 
 var getGeneratorComb = sync.OnceValue(func() curve.Comb[fp.Element] {
-	powers, _ := curve.ComputeG1SeedPowers(curve.Generator)
-	return curve.NewG1Comb(powers, generatorBlockCount)
+	return curve.NewG1Comb(*curve.ComputeG1SeedPowers(curve.Generator)[0], generatorBlockCount)
 })
 
 // MultiplyToPublic returns s * base for use in variable-time code, so the product must not be a secret. It panics
@@ -41,12 +40,28 @@ func (s Scalar) MultiplyToPublic(base bls.G1Affine) bls.G1Affine {
 	if err != nil {
 		panic(fmt.Sprintf("base %s: %v", &base, err))
 	}
-	return bls.G1Affine(multiplyComb(g1, curve.NewG1Comb(key.powers, 1), s))
+	return bls.G1Affine(multiplyComb(g1, curve.NewG1Comb(*key.powers, 1), s))
 }
 
-// ComputeSharedPoint returns the compressed Diffie-Hellman value s * key.
-func (s Scalar) ComputeSharedPoint(key *PublicKey) [curve.CompressedSize]byte {
-	product := multiplyComb(g1, curve.NewG1Comb(key.powers, 1), s)
+// ComputeSharedPoints returns the compressed Diffie-Hellman value s * key for each of keys. That of a nil key is all zeros.
+func (s Scalar) ComputeSharedPoints(keys ...*PublicKey) [][curve.CompressedSize]byte {
+	var powers []*curve.SeedPowers[fp.Element]
+	for _, key := range keys {
+		if key != nil {
+			powers = append(powers, key.powers)
+		}
+	}
+	sharedPoints, products := make([][curve.CompressedSize]byte, len(keys)), multiplyCombs(g1, curve.NewG1Combs(powers), s)
+	for position, key := range keys {
+		if key != nil {
+			sharedPoints[position] = compressPoint(&products[0])
+			products = products[1:]
+		}
+	}
+	return sharedPoints
+}
+
+func compressPoint(product *curve.Affine[fp.Element]) [curve.CompressedSize]byte {
 	var negated fp.Element
 	subtractFp(&negated, &negated, &product.Y)
 	y, negatedY := curve.BaseModulus.ConvertToInteger(getWords(&product.Y)), curve.BaseModulus.ConvertToInteger(getWords(&negated))

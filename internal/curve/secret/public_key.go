@@ -2,6 +2,7 @@ package secret
 
 import (
 	"errors"
+	"slices"
 
 	bls "github.com/consensys/gnark-crypto/ecc/bls12-381"
 	"github.com/consensys/gnark-crypto/ecc/bls12-381/fp"
@@ -12,28 +13,35 @@ import (
 // PublicKey is a subgroup point other than the identity, so a secret scalar may multiply it. It is immutable.
 type PublicKey struct {
 	Point  bls.G1Affine
-	powers curve.SeedPowers[fp.Element]
+	powers *curve.SeedPowers[fp.Element]
 }
 
-// NewPublicKey checks a point on the curve.
+// NewPublicKeys checks points on the curve. The key of the identity, and of a point outside the subgroup, is nil.
+func NewPublicKeys(points []bls.G1Affine) []*PublicKey {
+	// The identity would take all points off the fast path.
+	checked := slices.DeleteFunc(slices.Clone(points), func(point bls.G1Affine) bool { return point.IsInfinity() })
+	keys, powers := make([]*PublicKey, len(points)), curve.ComputeG1SeedPowers(checked...)
+	for position, point := range points {
+		if point.IsInfinity() {
+			continue
+		}
+		if powers[0] != nil {
+			keys[position] = &PublicKey{Point: point, powers: powers[0]}
+		}
+		powers = powers[1:]
+	}
+	return keys
+}
+
+// NewPublicKey checks one point on the curve.
 func NewPublicKey(point bls.G1Affine) (*PublicKey, error) {
 	if point.IsInfinity() {
 		return nil, errors.New("point is the identity")
 	}
-	powers, isInSubgroup := curve.ComputeG1SeedPowers(point)
-	if !isInSubgroup {
-		return nil, errors.New("point is outside the prime-order subgroup")
+	if key := NewPublicKeys([]bls.G1Affine{point})[0]; key != nil {
+		return key, nil
 	}
-	return &PublicKey{Point: point, powers: powers}, nil
-}
-
-// DecodeUncompressedKey decodes the canonical uncompressed encoding of a public key.
-func DecodeUncompressedKey(encoded [curve.UncompressedSize]byte) (*PublicKey, error) {
-	point, err := curve.DecodeCurvePoint(encoded)
-	if err != nil {
-		return nil, err
-	}
-	return NewPublicKey(point)
+	return nil, errors.New("point is outside the prime-order subgroup")
 }
 
 // DecodeCompressedKey decodes the canonical compressed encoding of a public key.

@@ -2,6 +2,7 @@ package secret
 
 import (
 	"math/big"
+	"slices"
 	"testing"
 
 	bls "github.com/consensys/gnark-crypto/ecc/bls12-381"
@@ -49,7 +50,8 @@ func TestPointMultiplicationsMatchGnark(t *testing.T) {
 			expected := new(bls.G1Affine).ScalarMultiplication(&base, integer)
 			key, err := NewPublicKey(base)
 			require.NoError(t, err)
-			if scalar.MultiplyToPublic(base) != *expected || scalar.ComputeSharedPoint(key) != expected.Bytes() {
+			sharedPoints := scalar.ComputeSharedPoints(key, nil, key)
+			if scalar.MultiplyToPublic(base) != *expected || !slices.Equal(sharedPoints, [][48]byte{expected.Bytes(), {}, expected.Bytes()}) {
 				t.Fatalf("%x * %s differs from %s", encoded, &base, expected)
 			}
 		}
@@ -88,7 +90,7 @@ func BenchmarkMultiplication(b *testing.B) {
 	for name, operation := range map[string]func(){
 		"generator":      func() { scalar.MultiplyToPublic(curve.Generator) },
 		"key_check":      func() { _, err = NewPublicKey(point) },
-		"diffie_hellman": func() { scalar.ComputeSharedPoint(key) },
+		"diffie_hellman": func() { scalar.ComputeSharedPoints(key) },
 	} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {

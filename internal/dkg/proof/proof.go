@@ -48,20 +48,38 @@ func (s Statement) Prove(witness secret.Scalar) []byte {
 }
 
 // Verify reports whether encoded is a canonical, valid proof of the statement.
-func (s Statement) Verify(encoded []byte) bool {
-	var response fr.Element
-	if len(encoded) != Size || response.SetBytesCanonical(encoded[curve.ShortScalarSize:]) != nil {
-		return false
+func (s Statement) Verify(encoded []byte) bool { return VerifyAll([]Statement{s}, [][]byte{encoded})[0] }
+
+// VerifyAll returns the exact verdict of [Statement.Verify] for each statement and its proof. Many statements whose only base is
+// the generator take a fraction of the time.
+func VerifyAll(statements []Statement, proofs [][]byte) []bool {
+	verdicts := make([]bool, len(statements))
+	var differences []curve.Difference
+	for position, encoded := range proofs {
+		var response fr.Element
+		if len(encoded) != Size || response.SetBytesCanonical(encoded[curve.ShortScalarSize:]) != nil {
+			continue
+		}
+		verdicts[position] = true
+		for index, base := range statements[position].Bases {
+			differences = append(differences, curve.Difference{
+				Scalar: response, Base: base, ShortScalar: [curve.ShortScalarSize]byte(encoded), Point: statements[position].Images[index],
+			})
+		}
 	}
-	challenge := [curve.ShortScalarSize]byte(encoded)
-	challengeScalar := curve.ExpandShortScalar(challenge)
-	transcript := s.encode()
-	for index, base := range s.Bases {
-		noncePoint := curve.Multiply(base, response)
-		challengeTerm := curve.Multiply(s.Images[index], challengeScalar)
-		transcript = appendPoint(transcript, curve.ToAffine(*noncePoint.SubAssign(&challengeTerm)))
+	noncePoints := curve.ComputeDifferences(differences)
+	for position, statement := range statements {
+		if !verdicts[position] {
+			continue
+		}
+		transcript := statement.encode()
+		for range statement.Bases {
+			transcript = appendPoint(transcript, noncePoints[0])
+			noncePoints = noncePoints[1:]
+		}
+		verdicts[position] = computeChallenge(transcript) == [curve.ShortScalarSize]byte(proofs[position])
 	}
-	return computeChallenge(transcript) == challenge
+	return verdicts
 }
 
 func (s Statement) encode() []byte {
