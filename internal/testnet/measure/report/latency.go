@@ -3,6 +3,8 @@ package report
 import (
 	"slices"
 	"time"
+
+	"github.com/tuvara-chain/tuvara/internal/testnet/measure/plan"
 )
 
 const (
@@ -10,6 +12,8 @@ const (
 	afterStopTime = 15 * time.Second
 	// inFlightTime is how long before its own fault a node's rounds stop counting, because the fault decides their delay.
 	inFlightTime = time.Second
+	// maxStealPercent separates the hosts whose delays say more about their hypervisor than about the nodes.
+	maxStealPercent = 20
 )
 
 // Latency holds the milliseconds from the release of the rounds in one window to the nodes' events. Members are those
@@ -20,6 +24,9 @@ type Latency struct {
 	Members    Quantiles `json:"members_ms"`
 	NonMembers Quantiles `json:"non_members_ms"`
 	All        Quantiles `json:"all_ms"`
+	// LowSteal is All without the HighStealHostCount hosts whose members' cores lost over maxStealPercent of the window.
+	LowSteal           Quantiles `json:"low_steal_ms"`
+	HighStealHostCount int       `json:"high_steal_host_count"`
 }
 
 func (c *ceremony) summarizeLatency() []Latency {
@@ -44,8 +51,9 @@ func (c *ceremony) summarizeLatency() []Latency {
 
 // measureLatency covers the rounds that were released in [from, to).
 func (r *run) measureLatency(window string, from, to time.Duration) Latency {
-	latency := Latency{Window: window}
-	var members, nonMembers []Number
+	hasHighSteal := r.findHighStealHosts(from, to)
+	latency := Latency{Window: window, HighStealHostCount: len(hasHighSteal)}
+	var members, nonMembers, lowSteal []Number
 	for _, epoch := range r.epochs {
 		for round := epoch.CountReleasedRounds(from-1) + 1; round <= epoch.CountReleasedRounds(to-1); round++ {
 			latency.RoundCount++
@@ -55,7 +63,11 @@ func (r *run) measureLatency(window string, from, to time.Duration) Latency {
 				if !n.isServing(releasedAt, releasedAt+inFlightTime) {
 					continue
 				}
-				if delay := 1000 * getSecondsBetween(releasedAt, eventAt); n.IsMember(epoch.Number) {
+				delay := 1000 * getSecondsBetween(releasedAt, eventAt)
+				if !hasHighSteal[n.host] {
+					lowSteal = append(lowSteal, delay)
+				}
+				if n.IsMember(epoch.Number) {
 					members = append(members, delay)
 				} else {
 					nonMembers = append(nonMembers, delay)
@@ -66,5 +78,20 @@ func (r *run) measureLatency(window string, from, to time.Duration) Latency {
 	latency.Members = computeQuantiles(members)
 	latency.NonMembers = computeQuantiles(nonMembers)
 	latency.All = computeQuantiles(slices.Concat(members, nonMembers))
+	latency.LowSteal = computeQuantiles(lowSteal)
 	return latency
+}
+
+func (r *run) findHighStealHosts(from, to time.Duration) map[*host]bool {
+	excessSeconds := map[*host]Number{}
+	for _, n := range r.listNodes(func(n *node) bool { return n.Role != plan.RoleNone }) {
+		excessSeconds[n.host] += n.measureCoreUse(from, to).Steal - getSecondsBetween(from, to)*maxStealPercent/100
+	}
+	hosts := map[*host]bool{}
+	for h, excess := range excessSeconds {
+		if excess > 0 {
+			hosts[h] = true
+		}
+	}
+	return hosts
 }

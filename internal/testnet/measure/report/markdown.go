@@ -202,11 +202,15 @@ func (d *document) addCost(handovers []Handover) {
 
 func (d *document) addLatency(handovers []Handover) {
 	d.addParagraph("## Rounds")
-	d.addParagraph("Milliseconds from a release to a node's event, as p50 / p99, without nodes that were down. Members are those that sign.")
-	d.addTable(handovers, []string{"Window", "Rounds", "Members", "Non-members", "All"}, func(h Handover) (rows [][]string) {
+	d.addParagraph("Milliseconds from a release to a node's event, as p50 / p99, without nodes that were down. Members are those that sign. "+
+		"The last columns omit and count the hosts that lost over %d%% of the window to steal time.", maxStealPercent)
+	d.addTable(handovers, []string{"Window", "Rounds", "Members", "Non-members", "All", "With little steal time", "Hosts omitted"}, func(h Handover) (rows [][]string) {
 		format := func(q Quantiles) string { return formatNumbers(0, q.Median, q.P99) }
 		for _, latency := range h.Latency {
-			rows = append(rows, []string{latency.Window, strconv.Itoa(latency.RoundCount), format(latency.Members), format(latency.NonMembers), format(latency.All)})
+			rows = append(rows, []string{
+				latency.Window, strconv.Itoa(latency.RoundCount), format(latency.Members), format(latency.NonMembers), format(latency.All),
+				format(latency.LowSteal), strconv.Itoa(latency.HighStealHostCount),
+			})
 		}
 		return rows
 	})

@@ -135,6 +135,22 @@ func TestReportOfKnownRecords(t *testing.T) {
 	require.NoError(t, xml.Unmarshal([]byte(report.formatPlot()), &struct{}{}))
 }
 
+func TestLatencyIsAlsoGivenWithoutHostsWithStealTime(t *testing.T) {
+	report, err := Build(writeRun(t, func(files [][]record.Entry) [][]record.Entry {
+		for index, steal := range map[int]int{2: 380, 3: 420} {
+			usage := &record.Usage{Interval: 2 * time.Second, Cores: map[int][4]int{0: {0, steal}}}
+			files[index] = slices.Insert(files[index], 1, record.Entry{At: 13 * time.Second, Usage: usage})
+		}
+		return files
+	}))
+	require.NoError(t, err)
+	windows := report.Handovers[0].Latency
+	expectNumbers(t, map[string][2]Number{
+		"slowest round": {windows[0].All.Max, 40}, "without the last host": {windows[0].LowSteal.Max, 30},
+		"omitted hosts": {Number(windows[0].HighStealHostCount), 1}, "slowest round of the next window": {windows[1].LowSteal.Max, 40},
+	})
+}
+
 func TestFloorIncludesOwnStealTimeAndThatOfTheQuorum(t *testing.T) {
 	// The bare burn takes 1 s.
 	report, err := Build(writeRun(t, keepFiles))
