@@ -49,7 +49,7 @@ linters:
             - github.com/tuvara-chain/tuvara/internal/testnet/reference
             - github.com/consensys/gnark-crypto
         public:
-          files: ["${base-path}/{api,beacon,dkg,verifier}/**", "**/internal/{committee,curve,dkg,timing,wire}/**", "!$test"]
+          files: ["${base-path}/{api,beacon,dkg,lightclient,verifier}/**", "**/internal/{committee,curve,dkg,timing,wire}/**", "!$test"]
           list-mode: lax
           allow:
             - github.com/tuvara-chain/tuvara/chain
@@ -57,6 +57,7 @@ linters:
             - github.com/tuvara-chain/tuvara/dkg
             - github.com/tuvara-chain/tuvara/internal/dkg
             - github.com/tuvara-chain/tuvara/verifier
+            - github.com/tuvara-chain/tuvara/lightclient
             - github.com/tuvara-chain/tuvara/internal/strictjson
             - github.com/tuvara-chain/tuvara/internal/committee
             - github.com/tuvara-chain/tuvara/internal/curve
