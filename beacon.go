@@ -2,15 +2,10 @@ package tuvara
 
 import (
 	"context"
-	"crypto/sha256"
-	"encoding/binary"
-	"fmt"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/tuvara-chain/tuvara/api"
-	bls "github.com/tuvara-chain/tuvara/beacon"
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/beacon"
 	"github.com/tuvara-chain/tuvara/internal/protocol/gossip"
@@ -47,23 +42,7 @@ func (n *Node) GetBeaconInfo(epoch uint64) (api.BeaconInfo, error) {
 	if err != nil {
 		return api.BeaconInfo{}, err
 	}
-	info := api.BeaconInfo{
-		PublicKey:   certificate.GroupKey,
-		Period:      int64(schedule.Period / time.Second),
-		GenesisTime: schedule.Start.Unix(),
-		GroupHash:   certificate.CeremonyID,
-		SchemeID:    bls.SchemeID,
-		Metadata:    api.BeaconMetadata{BeaconID: fmt.Sprintf("%s-%d", n.config.Network.ChainID, epoch)},
-	}
-	info.Hash = computeChainHash(info)
-	return info, nil
-}
-
-// computeChainHash returns the hash by which drand clients pin a chain.
-func computeChainHash(info api.BeaconInfo) chain.Hash {
-	times := binary.BigEndian.AppendUint32(nil, uint32(info.Period))
-	times = binary.BigEndian.AppendUint64(times, uint64(info.GenesisTime))
-	return sha256.Sum256(slices.Concat(times, info.PublicKey[:], info.GroupHash[:], []byte(info.Metadata.BeaconID)))
+	return api.NewBeaconInfo(n.config.Network.ChainID, epoch, certificate.CeremonyID, certificate.GroupKey, schedule), nil
 }
 
 // GetLatestBeaconRound returns the newest verified round of an epoch.

@@ -78,6 +78,7 @@ func (n *Node) addHTTPServices() (err error) {
 	}
 	config := apiserver.Config{
 		Node:         n,
+		Events:       &n.events,
 		Clock:        n.clock,
 		Metrics:      metrics.NewHandler(n.collectMetrics),
 		Token:        n.http.token,

@@ -2,7 +2,10 @@ package api
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tuvara-chain/tuvara/beacon"
@@ -22,6 +25,22 @@ type BeaconInfo struct {
 	GroupHash chain.Hash     `json:"groupHash"`
 	SchemeID  string         `json:"schemeID"`
 	Metadata  BeaconMetadata `json:"metadata"`
+}
+
+// NewBeaconInfo describes a clock-paced epoch, and computes the hash by which drand clients pin a chain.
+func NewBeaconInfo(chainID string, epoch uint64, ceremonyID chain.Hash, groupKey chain.Point, schedule beacon.Schedule) BeaconInfo {
+	info := BeaconInfo{
+		PublicKey:   groupKey,
+		Period:      int64(schedule.Period / time.Second),
+		GenesisTime: schedule.Start.Unix(),
+		GroupHash:   ceremonyID,
+		SchemeID:    beacon.SchemeID,
+		Metadata:    BeaconMetadata{BeaconID: fmt.Sprintf("%s-%d", chainID, epoch)},
+	}
+	times := binary.BigEndian.AppendUint32(nil, uint32(info.Period))
+	times = binary.BigEndian.AppendUint64(times, uint64(info.GenesisTime))
+	info.Hash = sha256.Sum256(slices.Concat(times, groupKey[:], ceremonyID[:], []byte(info.Metadata.BeaconID)))
+	return info
 }
 
 // BeaconMetadata names a beacon.

@@ -34,8 +34,7 @@ func newAccessControl(token string, allowedHosts []string, next http.Handler) *a
 
 func (c *accessControl) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	writer.Header().Set("Content-Security-Policy", contentSecurityPolicy)
-	writer.Header().Set("X-Content-Type-Options", "nosniff")
-	writer.Header().Set("Cache-Control", "no-store")
+	setDefaultHeaders(writer.Header())
 	switch {
 	case c.hasToken(request):
 		protectConnection(request)
@@ -48,6 +47,11 @@ func (c *accessControl) ServeHTTP(writer http.ResponseWriter, request *http.Requ
 	default:
 		c.next.ServeHTTP(writer, request)
 	}
+}
+
+func setDefaultHeaders(header http.Header) {
+	header.Set("X-Content-Type-Options", "nosniff")
+	header.Set("Cache-Control", "no-store")
 }
 
 func writeUnauthorized(writer http.ResponseWriter) {

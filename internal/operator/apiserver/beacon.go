@@ -1,6 +1,7 @@
 package apiserver
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
@@ -18,10 +19,19 @@ const (
 	immutableDirective = "public, max-age=604800, immutable"
 )
 
+// Beacon is the source of rounds: a validator or a follower.
+type Beacon interface {
+	GetLatestRound(ctx context.Context) (api.Round, error)
+	GetBeaconHealth(epoch uint64) (api.BeaconHealth, error)
+	GetBeaconInfo(epoch uint64) (api.BeaconInfo, error)
+	GetLatestBeaconRound(ctx context.Context, epoch uint64) (api.BeaconRound, error)
+	GetBeaconRound(ctx context.Context, epoch, round uint64) (api.BeaconRound, error)
+}
+
 // drandHandlers serve drand's HTTP API, version 1, below each epoch's base path.
 type drandHandlers struct {
-	node  Node
-	clock clock.Clock
+	source Beacon
+	clock  clock.Clock
 }
 
 // drandRequest is a request for an existing beacon.
@@ -29,14 +39,14 @@ type drandRequest struct {
 	*http.Request
 	epoch uint64
 	info  api.BeaconInfo
-	// infoErr says why the epoch has no info: it is chain-paced. Its rounds are served all the same.
+	// infoErr says why the epoch has no info. Its rounds may exist all the same, as those of a chain-paced epoch do.
 	infoErr error
 }
 
-func listBeaconRoutes(config Config) []Route {
-	h := drandHandlers{node: config.Node, clock: config.Clock}
+func listBeaconRoutes(source Beacon, clock clock.Clock) []Route {
+	h := drandHandlers{source: source, clock: clock}
 	routes := []Route{
-		{http.MethodGet, "/v1/beacon/latest", serveJSON(handlers{config.Node}.getLatestRound)},
+		{http.MethodGet, "/v1/beacon/latest", serveJSON(h.getLatestRound)},
 		{http.MethodGet, drandBasePath + "/chains", h.serveBeacon(h.serveChains)},
 	}
 	for _, base := range []string{drandBasePath, drandChainPath} {
@@ -47,13 +57,17 @@ func listBeaconRoutes(config Config) []Route {
 			{http.MethodGet, base + "/public/{round}", h.serveBeacon(h.serveRound)},
 		}...)
 	}
+	return allowAnyOrigin(routes)
+}
+
+func allowAnyOrigin(routes []Route) []Route {
 	for index := range routes {
 		routes[index].handler = crossOriginHandler{routes[index].handler}
 	}
 	return routes
 }
 
-// crossOriginHandler lets web pages read a route. Only the beacon and the certificates, which are public by design, have it.
+// crossOriginHandler lets web pages read a route. Only routes whose content is public by design have it.
 type crossOriginHandler struct{ next http.Handler }
 
 func (h crossOriginHandler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
@@ -65,6 +79,10 @@ func (h crossOriginHandler) ServeHTTP(writer http.ResponseWriter, request *http.
 	// A browser sends this preflight if the page sets a header, as drand-client does with User-Agent.
 	writer.Header().Set("Access-Control-Allow-Headers", "*")
 	writer.WriteHeader(http.StatusNoContent)
+}
+
+func (h drandHandlers) getLatestRound(request *http.Request) (api.Round, error) {
+	return h.source.GetLatestRound(request.Context())
 }
 
 func (h drandHandlers) serveBeacon(serve func(http.ResponseWriter, drandRequest) error) http.Handler {
@@ -84,9 +102,9 @@ func (h drandHandlers) resolveBeacon(request *http.Request) (drandRequest, error
 	if err != nil {
 		return drandRequest{}, err
 	}
-	info, err := h.node.GetBeaconInfo(epoch)
+	info, err := h.source.GetBeaconInfo(epoch)
 	hash := request.PathValue("chain_hash")
-	if errors.Is(err, api.ErrConflict) && hash == "" {
+	if hash == "" && (errors.Is(err, api.ErrConflict) || errors.Is(err, api.ErrUnavailable)) {
 		return drandRequest{Request: request, epoch: epoch, infoErr: err}, nil
 	}
 	if err == nil && hash != "" && !strings.EqualFold(hash, info.Hash.String()) {
@@ -114,7 +132,7 @@ func (h drandHandlers) serveInfo(writer http.ResponseWriter, request drandReques
 
 // serveHealth includes the round numbers in an error reply too, as drand does.
 func (h drandHandlers) serveHealth(writer http.ResponseWriter, request drandRequest) error {
-	health, err := h.node.GetBeaconHealth(request.epoch)
+	health, err := h.source.GetBeaconHealth(request.epoch)
 	reply := struct {
 		api.BeaconHealth
 		Error string `json:"error,omitempty"`
@@ -127,7 +145,7 @@ func (h drandHandlers) serveHealth(writer http.ResponseWriter, request drandRequ
 }
 
 func (h drandHandlers) serveLatestRound(writer http.ResponseWriter, request drandRequest) error {
-	round, err := h.node.GetLatestBeaconRound(request.Context(), request.epoch)
+	round, err := h.source.GetLatestBeaconRound(request.Context(), request.epoch)
 	if err != nil {
 		return err
 	}
@@ -149,7 +167,7 @@ func (h drandHandlers) serveRound(writer http.ResponseWriter, request drandReque
 	if number == 0 {
 		return h.serveLatestRound(writer, request)
 	}
-	round, err := h.node.GetBeaconRound(request.Context(), request.epoch, number)
+	round, err := h.source.GetBeaconRound(request.Context(), request.epoch, number)
 	if err != nil {
 		return err
 	}

@@ -67,6 +67,8 @@ type connectionTable struct {
 	mutex    sync.Mutex
 	// connections is in accept order.
 	connections []*connection
+	// bySocket keeps the cost of a request independent of the number of connections.
+	bySocket map[net.Conn]*connection
 }
 
 // addConnection implements [http.Server.ConnContext]. It blocks the accept loop until there is room.
@@ -82,6 +84,7 @@ func (t *connectionTable) addConnection(ctx context.Context, socket net.Conn) co
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.connections = append(t.connections, added)
+	t.bySocket[socket] = added
 	return context.WithValue(ctx, connectionKey{}, added)
 }
 
@@ -100,12 +103,14 @@ func (t *connectionTable) evictConnection() time.Duration {
 		evicted.disableLinger()
 	}
 	_ = evicted.socket.Close()
-	t.removeConnection(slices.Index(t.connections, evicted))
+	t.removeConnection(evicted)
 	return 0
 }
 
-func (t *connectionTable) removeConnection(index int) {
-	t.connections[index].cancelRequests()
+func (t *connectionTable) removeConnection(removed *connection) {
+	removed.cancelRequests()
+	delete(t.bySocket, removed.socket)
+	index := slices.Index(t.connections, removed)
 	t.connections = slices.Delete(t.connections, index, index+1)
 }
 
@@ -113,12 +118,12 @@ func (t *connectionTable) removeConnection(index int) {
 func (t *connectionTable) recordState(socket net.Conn, state http.ConnState) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	switch index := slices.IndexFunc(t.connections, func(c *connection) bool { return c.socket == socket }); {
-	case index < 0:
+	switch changed := t.bySocket[socket]; {
+	case changed == nil:
 	case state == http.StateClosed:
-		t.removeConnection(index)
+		t.removeConnection(changed)
 	default:
-		t.connections[index].isIdle = state == http.StateIdle
+		changed.isIdle = state == http.StateIdle
 	}
 }
 

@@ -113,10 +113,6 @@ func (h handlers) signStatement(request *http.Request) (api.StatementReply, erro
 	return h.node.SignStatement(message), nil
 }
 
-func (h handlers) getLatestRound(request *http.Request) (api.Round, error) {
-	return h.node.GetLatestRound(request.Context())
-}
-
 func (h handlers) putValidators(request *http.Request) (api.ValidatorsReply, error) {
 	replaceRegistry := h.node.PutValidators
 	if query := request.URL.Query(); query.Has("force") {
@@ -170,12 +166,4 @@ func (h handlers) runChecks(request *http.Request) (api.ChecksReply, error) {
 
 func (h handlers) getPeers(*http.Request) (api.PeersReply, error) {
 	return api.PeersReply{Peers: h.node.GetPeers()}, nil
-}
-
-func (h handlers) checkLive(*http.Request) (api.HealthReply, error) {
-	return api.HealthReply{OK: true}, nil
-}
-
-func (h handlers) checkReady(*http.Request) (api.HealthReply, error) {
-	return api.HealthReply{OK: true}, h.node.CheckReady()
 }

@@ -18,13 +18,17 @@ import (
 
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/operator/events"
 	"github.com/tuvara-chain/tuvara/internal/require"
 )
 
 const largeValidatorCount = 20_000
 
 // largeNode has the replies of 20,000 validators and 1,000 members, and a beacon round that never arrives.
-type largeNode struct{ eventNode }
+type largeNode struct {
+	Node
+	broker events.Broker
+}
 
 func (*largeNode) CancelEpoch(context.Context, uint64) error { return nil }
 
@@ -49,12 +53,12 @@ func (*largeNode) GetBeaconRound(ctx context.Context, _, _ uint64) (api.BeaconRo
 	return api.BeaconRound{}, ctx.Err()
 }
 
-func startServer(t *testing.T, node Node) (address string) {
+func startServer(t *testing.T, node *largeNode) (address string) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	served := make(chan error)
 	go func() {
-		served <- Serve(t.Context(), listener, NewHandler(Config{Node: node, Token: "secret"}), slog.New(slog.DiscardHandler))
+		served <- Serve(t.Context(), listener, NewHandler(Config{Node: node, Events: &node.broker, Token: "secret"}), slog.New(slog.DiscardHandler))
 	}()
 	t.Cleanup(func() { require.NoError(t, <-served) })
 	return listener.Addr().String()

@@ -12,11 +12,13 @@ import (
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/beacon"
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/operator/events"
 	"github.com/tuvara-chain/tuvara/internal/system/clock"
 )
 
 // Node is the part of tuvara.Node that the routes call.
 type Node interface {
+	Beacon
 	AnnounceEpoch(ctx context.Context, announcement *chain.Announcement) (chain.Hash, error)
 	CancelEpoch(ctx context.Context, epoch uint64) error
 	PutCertificate(ctx context.Context, certificate *chain.Certificate) error
@@ -30,11 +32,6 @@ type Node interface {
 	GetTranscript(epoch uint64) ([]api.SignedMessage, error)
 	SignShares(epoch uint64, message []byte) ([]beacon.Partial, error)
 	SignStatement(message []byte) api.StatementReply
-	GetLatestRound(ctx context.Context) (api.Round, error)
-	GetBeaconHealth(epoch uint64) (api.BeaconHealth, error)
-	GetBeaconInfo(epoch uint64) (api.BeaconInfo, error)
-	GetLatestBeaconRound(ctx context.Context, epoch uint64) (api.BeaconRound, error)
-	GetBeaconRound(ctx context.Context, epoch, round uint64) (api.BeaconRound, error)
 	PutValidators(registry chain.Registry) error
 	PatchValidators(change chain.RegistryChange) error
 	ForceValidators(registry chain.Registry) error
@@ -49,12 +46,12 @@ type Node interface {
 	RunChecks(ctx context.Context) ([]api.Check, error)
 	ListProfiles() []string
 	GetProfile(ctx context.Context, request api.ProfileRequest) ([]byte, error)
-	Subscribe(ctx context.Context, kinds ...api.EventKind) (<-chan api.Event, error)
 }
 
 // Config lists the inputs of the handlers.
 type Config struct {
 	Node    Node
+	Events  *events.Broker
 	Clock   clock.Clock
 	Metrics http.Handler
 	Token   string
@@ -72,7 +69,7 @@ type Route struct {
 // ListRoutes returns every operation of the API.
 func ListRoutes(config Config) []Route {
 	h := handlers{config.Node}
-	return slices.Concat(listMonitoringRoutes(config), listBeaconRoutes(config), listProfileRoutes(h), []Route{
+	return slices.Concat(listMonitoringRoutes(h.node.CheckReady, config.Metrics), listBeaconRoutes(h.node, config.Clock), listProfileRoutes(h), []Route{
 		{http.MethodGet, "/v1/epochs", limitMemory(serveJSON(h.listEpochs), "limit")},
 		{http.MethodGet, "/v1/epochs/{epoch}", limitMemory(serveEpochValue(h.node.GetEpoch))},
 		{http.MethodPut, "/v1/epochs/{epoch}", serveEpochJSON(h.announceEpoch)},
@@ -95,16 +92,16 @@ func ListRoutes(config Config) []Route {
 		{http.MethodGet, "/v1/peers", limitMemory(serveJSON(h.getPeers))},
 		{http.MethodGet, "/v1/status", shareReply(serveValue(h.node.GetStatus))},
 		{http.MethodGet, "/v1/health", shareReply(serveValue(h.node.GetHealth))},
-		{http.MethodGet, "/v1/events", limitAnonymousStreams(http.HandlerFunc(h.streamEvents))},
+		{http.MethodGet, "/v1/events", limitAnonymousStreams(streamEvents(config.Events))},
 	})
 }
 
-func listMonitoringRoutes(config Config) []Route {
-	h := handlers{config.Node}
+func listMonitoringRoutes(checkReady func() error, metrics http.Handler) []Route {
+	healthy := api.HealthReply{OK: true}
 	return []Route{
-		{http.MethodGet, "/livez", serveJSON(h.checkLive)},
-		{http.MethodGet, "/readyz", serveJSON(h.checkReady)},
-		{http.MethodGet, "/metrics", shareReply(config.Metrics)},
+		{http.MethodGet, "/livez", serveValue(func() api.HealthReply { return healthy })},
+		{http.MethodGet, "/readyz", serveJSON(func(*http.Request) (api.HealthReply, error) { return healthy, checkReady() })},
+		{http.MethodGet, "/metrics", shareReply(metrics)},
 	}
 }
 
@@ -115,7 +112,7 @@ func NewHandler(config Config) http.Handler {
 
 // NewMonitoringHandler serves only /livez, /readyz and /metrics, under any host name.
 func NewMonitoringHandler(config Config) http.Handler {
-	return newRouter(listMonitoringRoutes(config))
+	return newRouter(listMonitoringRoutes(config.Node.CheckReady, config.Metrics))
 }
 
 // methodRouter selects among the handlers of one path.

@@ -7,12 +7,12 @@ import (
 	"net/http/httptest"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/tuvara-chain/tuvara/api"
+	"github.com/tuvara-chain/tuvara/internal/operator/events"
 )
 
 func serveRequest(ctx context.Context, handler http.Handler, method, path, token string) *httptest.ResponseRecorder {
@@ -22,11 +22,10 @@ func serveRequest(ctx context.Context, handler http.Handler, method, path, token
 	return recorder
 }
 
-// slowNode needs a second for a status, and for the removal of a subscription.
+// slowNode needs a second for a status.
 type slowNode struct {
 	Node
-	statusSlot        chan struct{}
-	subscriptionCount atomic.Int64
+	statusSlot chan struct{}
 }
 
 func (*slowNode) CancelEpoch(ctx context.Context, _ uint64) error { return ctx.Err() }
@@ -37,17 +36,6 @@ func (n *slowNode) GetStatus() api.Status {
 	status := api.Status{Time: time.Now()}
 	<-time.After(time.Second)
 	return status
-}
-
-func (n *slowNode) Subscribe(ctx context.Context, _ ...api.EventKind) (<-chan api.Event, error) {
-	n.subscriptionCount.Add(1)
-	queue := make(chan api.Event)
-	context.AfterFunc(ctx, func() {
-		<-time.After(time.Second)
-		n.subscriptionCount.Add(-1)
-		close(queue)
-	})
-	return queue, nil
 }
 
 // net/http cancels a request's context when the client closes its sending side.
@@ -61,16 +49,16 @@ func TestWriteCompletesAfterTheClientHalfCloses(t *testing.T) {
 }
 
 func TestEventStreamKeepsItsSlotUntilItsSubscriptionHasEnded(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		node := &slowNode{}
-		ctx, cancel := context.WithCancel(t.Context())
-		serveRequest(ctx, NewHandler(Config{Node: node, Token: "secret"}), http.MethodHead, "/v1/events", "")
-		cancel()
-		if count := node.subscriptionCount.Load(); count != 0 {
-			t.Errorf("%d subscriptions outlive their requests, expected 0", count)
+	var broker events.Broker
+	handler := NewHandler(Config{Node: &slowNode{}, Events: &broker, Token: "secret"})
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	for method, ctx := range map[string]context.Context{http.MethodHead: t.Context(), http.MethodGet: ended} {
+		reply := serveRequest(ctx, handler, method, "/v1/events", "")
+		if count := broker.CountSubscribers(); count != 0 || reply.Code != http.StatusOK {
+			t.Errorf("%s: status is %d and %d subscriptions outlive their requests, expected 200 and 0", method, reply.Code, count)
 		}
-		<-time.After(time.Minute)
-	})
+	}
 }
 
 func TestConcurrentReadersDoNotDelayAScrape(t *testing.T) {

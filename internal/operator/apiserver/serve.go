@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"net"
 	"net/http"
 	"syscall"
@@ -22,14 +23,28 @@ const (
 	shutdownTimeout = 2 * time.Second
 )
 
-// Serve answers requests on listener until ctx ends. It then cancels the requests in flight,
-// gives them shutdownTimeout to reply and closes the listener.
-func Serve(ctx context.Context, listener net.Listener, handler http.Handler, logger *slog.Logger) error {
-	var descriptorLimit syscall.Rlimit
-	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &descriptorLimit); err != nil {
-		return fmt.Errorf("read RLIMIT_NOFILE: %w", err)
+// GetDescriptorLimit returns the number of files that the process may open.
+func GetDescriptorLimit() (int, error) {
+	var limit syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
+		return 0, fmt.Errorf("read RLIMIT_NOFILE: %w", err)
 	}
-	connections := connectionTable{capacity: int(min(maxConnections, descriptorLimit.Cur/descriptorShareDivisor))}
+	return int(min(limit.Cur, math.MaxInt32)), nil
+}
+
+// Serve is [ServeConnections] with the capacity of a validator's listener.
+func Serve(ctx context.Context, listener net.Listener, handler http.Handler, logger *slog.Logger) error {
+	descriptorLimit, err := GetDescriptorLimit()
+	if err != nil {
+		return err
+	}
+	return ServeConnections(ctx, listener, handler, min(maxConnections, descriptorLimit/descriptorShareDivisor), logger)
+}
+
+// ServeConnections answers requests on up to capacity connections of listener until ctx ends. It then cancels the requests
+// in flight, gives them shutdownTimeout to reply and closes the listener.
+func ServeConnections(ctx context.Context, listener net.Listener, handler http.Handler, capacity int, logger *slog.Logger) error {
+	connections := connectionTable{capacity: capacity, bySocket: map[net.Conn]*connection{}}
 	server := &http.Server{
 		Handler:           handler,
 		MaxHeaderBytes:    maxHeaderSize,

@@ -12,7 +12,6 @@ import (
 
 	"go.uber.org/goleak"
 
-	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/internal/operator/events"
 )
 
@@ -35,16 +34,6 @@ type halfClosingPipe struct{ net.Conn }
 
 func (p halfClosingPipe) CloseWrite() error { return p.Close() }
 
-// eventNode implements only Subscribe.
-type eventNode struct {
-	Node
-	broker events.Broker
-}
-
-func (n *eventNode) Subscribe(ctx context.Context, kinds ...api.EventKind) (<-chan api.Event, error) {
-	return n.broker.Subscribe(ctx, kinds)
-}
-
 func TestConnectionEndsAtItsTimeout(t *testing.T) {
 	const serverLifetime = time.Hour + time.Second
 	const eventsRequest = "GET /v1/events HTTP/1.1\r\nHost: localhost\r\n\r\n"
@@ -66,7 +55,7 @@ func TestConnectionEndsAtItsTimeout(t *testing.T) {
 				ctx, cancel := context.WithTimeout(t.Context(), serverLifetime)
 				defer cancel()
 				listener, served, start := make(pipeListener), make(chan error), time.Now()
-				handler := NewHandler(Config{Node: &eventNode{}, Token: "secret"})
+				handler := NewHandler(Config{Node: &slowNode{}, Events: &events.Broker{}, Token: "secret"})
 				go func() { served <- Serve(ctx, listener, handler, slog.New(slog.DiscardHandler)) }()
 				client, server := net.Pipe()
 				listener <- halfClosingPipe{server}

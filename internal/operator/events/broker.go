@@ -5,6 +5,7 @@
 package events
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -24,62 +25,103 @@ var (
 	optionalKinds = []api.EventKind{api.EventAddress, api.EventRound, api.EventHandover, api.EventMessage}
 )
 
-type subscriber struct {
-	kinds        []api.EventKind
+// subscriber is a channel or a [Stream].
+type subscriber interface {
+	// enqueue returns false if the queue is full. getFrame returns the same slice to all subscribers.
+	enqueue(event api.Event, getFrame func() []byte) bool
+	closeQueue()
+}
+
+type channelSubscriber struct {
 	queue        chan api.Event
 	stopWatching func() bool
 }
 
+func (c *channelSubscriber) enqueue(event api.Event, _ func() []byte) bool {
+	select {
+	case c.queue <- event:
+		return true
+	default:
+		return false
+	}
+}
+
+func (c *channelSubscriber) closeQueue() {
+	c.stopWatching()
+	close(c.queue)
+}
+
 // Broker fans events out to subscribers. The zero value is ready for concurrent use.
 type Broker struct {
-	mutex       sync.Mutex
-	subscribers map[*subscriber]struct{}
-	closed      bool
+	// SubscriberLimit replaces MaxSubscribers if it is set before the first call.
+	SubscriberLimit int
+
+	mutex             sync.Mutex
+	kindsBySubscriber map[subscriber][]api.EventKind
+	closed            bool
 }
 
 // Subscribe returns a channel of the later events of the given kinds, or of defaultKinds.
 // The channel closes when ctx ends, the broker closes or the queue overflows.
 func (b *Broker) Subscribe(ctx context.Context, kinds []api.EventKind) (<-chan api.Event, error) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	added := &channelSubscriber{}
+	if err := b.addSubscriber(added, kinds); err != nil {
+		return nil, err
+	}
+	added.queue = make(chan api.Event, QueueLength)
+	added.stopWatching = context.AfterFunc(ctx, func() { b.unsubscribe(added) })
+	return added.queue, nil
+}
+
+// OpenStream is Subscribe for server-sent events. The caller must close the stream.
+func (b *Broker) OpenStream(kinds []api.EventKind) (*Stream, error) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	added := &Stream{broker: b, ready: make(chan struct{}, 1)}
+	if err := b.addSubscriber(added, kinds); err != nil {
+		return nil, err
+	}
+	return added, nil
+}
+
+func (b *Broker) addSubscriber(added subscriber, kinds []api.EventKind) error {
 	for _, kind := range kinds {
 		if !slices.Contains(defaultKinds, kind) && !slices.Contains(optionalKinds, kind) {
-			return nil, api.Errorf(api.ErrInvalid, "kind %.80q: expected epoch, standby, registry, address, round, handover or message", kind)
+			return api.Errorf(api.ErrInvalid, "kind %.80q: expected epoch, standby, registry, address, round, handover or message", kind)
 		}
 	}
 	if len(kinds) == 0 {
 		kinds = defaultKinds
 	}
+	if b.closed {
+		return api.Errorf(api.ErrUnavailable, "the node has stopped")
+	}
+	if limit := cmp.Or(b.SubscriberLimit, MaxSubscribers); len(b.kindsBySubscriber) == limit {
+		return api.Errorf(api.ErrUnavailable, "the limit of %d event subscribers is reached", limit)
+	}
+	if b.kindsBySubscriber == nil {
+		b.kindsBySubscriber = map[subscriber][]api.EventKind{}
+	}
+	b.kindsBySubscriber[added] = slices.Clone(slices.Compact(slices.Sorted(slices.Values(kinds))))
+	return nil
+}
+
+// CountSubscribers returns the number of open subscriptions.
+func (b *Broker) CountSubscribers() int {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if b.closed {
-		return nil, api.Errorf(api.ErrUnavailable, "the node has stopped")
-	}
-	if len(b.subscribers) == MaxSubscribers {
-		return nil, api.Errorf(api.ErrUnavailable, "the limit of %d event subscribers is reached", MaxSubscribers)
-	}
-	if b.subscribers == nil {
-		b.subscribers = map[*subscriber]struct{}{}
-	}
-	added := &subscriber{kinds: slices.Clone(kinds), queue: make(chan api.Event, QueueLength)}
-	added.stopWatching = context.AfterFunc(ctx, func() {
-		b.mutex.Lock()
-		defer b.mutex.Unlock()
-		b.removeSubscriber(added)
-	})
-	b.subscribers[added] = struct{}{}
-	return added.queue, nil
+	return len(b.kindsBySubscriber)
 }
 
 // Publish queues event for every subscriber of its kind. Subscribers share the values that it points to.
 func (b *Broker) Publish(event api.Event) {
+	getFrame := sync.OnceValue(func() []byte { return encodeFrame(event) })
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	for receiver := range b.subscribers {
-		if !slices.Contains(receiver.kinds, event.Kind) {
-			continue
-		}
-		select {
-		case receiver.queue <- event:
-		default:
+	for receiver, kinds := range b.kindsBySubscriber {
+		if slices.Contains(kinds, event.Kind) && !receiver.enqueue(event, getFrame) {
 			b.removeSubscriber(receiver)
 		}
 	}
@@ -90,15 +132,20 @@ func (b *Broker) Close() {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.closed = true
-	for receiver := range b.subscribers {
+	for receiver := range b.kindsBySubscriber {
 		b.removeSubscriber(receiver)
 	}
 }
 
-func (b *Broker) removeSubscriber(receiver *subscriber) {
-	if _, subscribed := b.subscribers[receiver]; subscribed {
-		delete(b.subscribers, receiver)
-		receiver.stopWatching()
-		close(receiver.queue)
+func (b *Broker) unsubscribe(receiver subscriber) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.removeSubscriber(receiver)
+}
+
+func (b *Broker) removeSubscriber(receiver subscriber) {
+	if _, subscribed := b.kindsBySubscriber[receiver]; subscribed {
+		delete(b.kindsBySubscriber, receiver)
+		receiver.closeQueue()
 	}
 }

@@ -3,6 +3,8 @@ package events
 import (
 	"context"
 	"errors"
+	"fmt"
+	"reflect"
 	"testing"
 
 	"go.uber.org/goleak"
@@ -81,4 +83,29 @@ func TestSubscriberLimitAndClose(t *testing.T) {
 		t.Error("Close left a subscription open")
 	}
 	requireUnavailable("after Close")
+}
+
+func TestSlowStreamIsClosedWithoutGapsOrEffectOnOthers(t *testing.T) {
+	broker := Broker{SubscriberLimit: 2}
+	slow, _ := broker.OpenStream(nil)
+	fast, _ := broker.OpenStream(nil)
+	if _, err := broker.OpenStream(nil); !errors.Is(err, api.ErrUnavailable) {
+		t.Errorf("third stream: error %v, expected ErrUnavailable", err)
+	}
+	var expected, taken [][]byte
+	for height := range uint64(QueueLength + 10) {
+		broker.Publish(api.Event{Kind: api.EventRegistry, RegistryHeight: &height})
+		expected = append(expected, fmt.Appendf(nil, "event: registry\ndata: {\"kind\":\"registry\",\"registry_height\":%d}\n\n", height))
+		<-fast.Ready()
+		if taken = fast.TakeFrames(taken); !reflect.DeepEqual(taken, expected[height:]) {
+			t.Fatalf("fast stream has the frames %q, expected %q", taken, expected[height:])
+		}
+	}
+	var received [][]byte
+	for range slow.Ready() {
+		received = append(received, slow.TakeFrames(nil)...)
+	}
+	if !reflect.DeepEqual(received, expected[:QueueLength]) {
+		t.Errorf("slow stream has %d frames, expected the first %d", len(received), QueueLength)
+	}
 }

@@ -12,6 +12,7 @@ import (
 	"go.etcd.io/bbolt"
 
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/system/diskio"
 )
 
 // identity is the metadata with which a database is created.
@@ -47,14 +48,14 @@ func (s *Store) replaceDatabase(path string, metadata identity, fill func(*bbolt
 		return err
 	}
 	// The subdirectories' entries must be durable before the rename is.
-	if err := errors.Join(s.directoryLock.Sync(), syncParent(s.GetDirectory())); err != nil {
+	if err := errors.Join(s.directoryLock.Sync(), diskio.SyncParent(s.GetDirectory())); err != nil {
 		return err
 	}
 	if err := os.Rename(temporaryPath, path); err != nil {
 		return err
 	}
 	if filepath.Dir(path) != s.GetDirectory() {
-		if err := syncParent(path); err != nil {
+		if err := diskio.SyncParent(path); err != nil {
 			return err
 		}
 	}

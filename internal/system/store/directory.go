@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -12,7 +11,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/tuvara-chain/tuvara/internal/system/diskio"
 	"github.com/tuvara-chain/tuvara/internal/system/roundfile"
 )
 
@@ -55,18 +53,6 @@ func resolveDirectory(path string) (string, error) {
 	return resolved, nil
 }
 
-// createDirectory is os.MkdirAll that makes each new ancestor durable. The entry
-// of path itself is synced with the new database, whoever created path.
-func createDirectory(path string) error {
-	parent := filepath.Dir(path)
-	if _, err := os.Stat(parent); errors.Is(err, fs.ErrNotExist) {
-		if err := cmp.Or(createDirectory(parent), syncParent(parent)); err != nil {
-			return err
-		}
-	}
-	return os.MkdirAll(path, 0o700)
-}
-
 // prepareSubdirectories creates those of the rounds and transcripts if needed, checks their owners and makes them private.
 // It does not sync.
 func (s *Store) prepareSubdirectories() error {
@@ -95,33 +81,6 @@ func (s *Store) removeEpochFiles() error {
 	return errors.Join(roundfile.GetPaths(s.getRoundPath()).RemoveAll(), s.getTranscriptPaths().RemoveAll())
 }
 
-// syncParent skips a parent that is unreadable or on a read-only file system, as
-// that of a mount point or of another user's directory can be.
-func syncParent(path string) error {
-	err := diskio.SyncPath(filepath.Dir(path))
-	if errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS) || errors.Is(err, syscall.EINVAL) {
-		return nil
-	}
-	return err
-}
-
-// lockDirectory locks the directory itself, so the lock also covers the creation
-// of the database, and a crash leaves no lock file behind.
-func lockDirectory(path string) (*os.File, error) {
-	directory, err := os.OpenFile(path, os.O_RDONLY|syscall.O_DIRECTORY, 0)
-	if err != nil {
-		return nil, err
-	}
-	err = syscall.Flock(int(directory.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
-	if errors.Is(err, syscall.EWOULDBLOCK) {
-		err = fmt.Errorf("%w; stop that node or use another directory", ErrLocked)
-	}
-	if err != nil {
-		return nil, errors.Join(err, directory.Close())
-	}
-	return directory, nil
-}
-
 // lockFile excludes a bbolt tool that writes, and admits the check. It retries, because the lock of a killed node
 // lasts as long as its memory map, which can outlive the process.
 func lockFile(file *os.File) error {
@@ -133,12 +92,6 @@ func lockFile(file *os.File) error {
 		time.Sleep(retryInterval)
 	}
 	return fmt.Errorf("%s is %w", FileName, ErrLocked)
-}
-
-// unlockAndClose unlocks explicitly, because a memory map, or a child process between fork and
-// exec, shares the open file and would keep the lock past Close.
-func unlockAndClose(file *os.File) error {
-	return errors.Join(syscall.Flock(int(file.Fd()), syscall.LOCK_UN), file.Close())
 }
 
 // checkOwner refuses an entry of the data directory, or a link in its place, that any user can have put there. Its owner

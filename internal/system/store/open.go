@@ -61,16 +61,16 @@ func openDirectory(ctx context.Context, logger *slog.Logger, directory string, i
 	if err != nil {
 		return nil, err
 	}
-	if err := createDirectory(directory); err != nil {
+	if err := diskio.CreateDirectory(directory); err != nil {
 		return nil, err
 	}
 	store := &Store{path: filepath.Join(directory, FileName), commitSlot: make(chan struct{}, 1)}
-	store.directoryLock, err = lockDirectory(directory)
+	store.directoryLock, err = diskio.LockDirectory(directory)
 	if err != nil {
 		return nil, err
 	}
 	if err := store.openDatabase(ctx, logger, id, chainID); err != nil {
-		return nil, errors.Join(err, unlockAndClose(store.directoryLock))
+		return nil, errors.Join(err, diskio.UnlockAndClose(store.directoryLock))
 	}
 	if err := store.openEpochFiles(logger); err != nil {
 		return nil, errors.Join(err, store.Close())
@@ -99,7 +99,7 @@ func (s *Store) openDatabase(ctx context.Context, logger *slog.Logger, id chain.
 		return err
 	}
 	if err := s.loadFile(); err != nil {
-		_ = unlockAndClose(s.file) // Fails if bbolt has closed the file.
+		_ = diskio.UnlockAndClose(s.file) // Fails if bbolt has closed the file.
 		return err
 	}
 	return nil
@@ -117,7 +117,7 @@ func (s *Store) openFile() error {
 		return errors.Join(err, file.Close())
 	}
 	if s.file != nil {
-		_ = unlockAndClose(s.file) // The upgrade has unlinked it.
+		_ = diskio.UnlockAndClose(s.file) // The upgrade has unlinked it.
 	}
 	s.file = file
 	return nil
@@ -140,7 +140,7 @@ func (s *Store) openExistingFile(ctx context.Context, logger *slog.Logger, id ch
 		}
 	}
 	if err != nil {
-		return errors.Join(err, unlockAndClose(s.file))
+		return errors.Join(err, diskio.UnlockAndClose(s.file))
 	}
 	return nil
 }

@@ -52,7 +52,7 @@ var (
 	// ErrCorrupt means that the database file is damaged.
 	ErrCorrupt = errors.New("database is corrupt")
 	// ErrLocked means that another Store has the data directory open.
-	ErrLocked = errors.New("locked by another process")
+	ErrLocked = diskio.ErrLocked
 	// ErrClosed is returned by operations after Close.
 	ErrClosed = errors.New("store is closed")
 )
@@ -178,9 +178,9 @@ func (s *Store) Close() error {
 	}
 	if s.hasPanicked {
 		// Only the memory map remains.
-		return errors.Join(unlockAndClose(s.file), unlockAndClose(s.directoryLock))
+		return errors.Join(diskio.UnlockAndClose(s.file), diskio.UnlockAndClose(s.directoryLock))
 	}
-	return errors.Join(s.database.Close(), unlockAndClose(s.directoryLock))
+	return errors.Join(s.database.Close(), diskio.UnlockAndClose(s.directoryLock))
 }
 
 // runTransaction calls operation in a write transaction, and rolls that back unless
