@@ -30,6 +30,7 @@ type commandLine struct {
 	Identity identityCommand `cmd:"" help:"Print the registry entry of a key file."`
 	Register registerCommand `cmd:"" help:"Print a key file's registration, with proof of possession, for a chain and an operator."`
 	Run      runCommand      `cmd:"" help:"Run one node in the foreground."`
+	Follow   followCommand   `cmd:"" help:"Serve the public read routes without a key, verified, from validators' HTTP APIs."`
 	Status   statusCommand   `cmd:"" help:"Show a running node's health conditions, epochs and latest round."`
 	Peers    peersCommand    `cmd:"" help:"List a running node's connections."`
 	Ceremony ceremonyCommand `cmd:"" help:"Show the progress of a ceremony and what it waits for."`

@@ -4,17 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
-	"os"
-	"os/signal"
 	"strings"
-	"syscall"
 	"time"
 
 	"github.com/tuvara-chain/tuvara"
 	"github.com/tuvara-chain/tuvara/chain"
-	"github.com/tuvara-chain/tuvara/internal/system/logqueue"
 	"github.com/tuvara-chain/tuvara/internal/system/startup"
 )
 
@@ -38,21 +33,11 @@ type runCommand struct {
 	CPULimit     float64       `group:"Resources" env:"TUVARA_CPU_LIMIT" default:"${default_cpu_limit}" help:"Duty cycle of each worker, from 0.01 to 1."`
 	RetainEpochs int           `group:"Resources" env:"TUVARA_RETAIN_EPOCHS" default:"${default_retain_epochs}" help:"Number of epochs whose transcripts are kept."`
 
-	LogLevel  slog.Level `group:"Logging" env:"TUVARA_LOG_LEVEL" default:"info" help:"debug, info, warn or error."`
-	LogFormat string     `group:"Logging" env:"TUVARA_LOG_FORMAT" default:"text" enum:"text,json" help:"text (logfmt) or json."`
+	logFlags
 }
 
 func (c *runCommand) Run(ctx context.Context, stderr errorWriter) error {
-	// Otherwise Go ends the process at a write to a closed standard error. Children would inherit signal.Ignore.
-	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
-	logQueue := logqueue.New(c.buildLogger(stderr).Handler())
-	defer logQueue.Flush()
-	err := c.runNode(ctx, slog.New(logQueue))
-	if err == nil || errors.As(err, new(exitCodeError)) {
-		return err
-	}
-	logQueue.Submit(func() { printError(stderr, err) })
-	return exitCodeError{code: exitCodeFailure}
+	return c.runWithLogger(stderr, func(logger *slog.Logger) error { return c.runNode(ctx, logger) })
 }
 
 func (c *runCommand) runNode(ctx context.Context, logger *slog.Logger) error {
@@ -116,12 +101,4 @@ func (c *runCommand) openNode(ctx context.Context, config tuvara.Config) (*tuvar
 		return nil, err
 	}
 	return tuvara.OpenContext(ctx, config)
-}
-
-func (c *runCommand) buildLogger(stderr io.Writer) *slog.Logger {
-	options := &slog.HandlerOptions{Level: c.LogLevel}
-	if c.LogFormat == "json" {
-		return slog.New(slog.NewJSONHandler(stderr, options))
-	}
-	return slog.New(slog.NewTextHandler(stderr, options))
 }

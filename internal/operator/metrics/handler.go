@@ -18,10 +18,14 @@ const namePrefix = "tuvara_"
 
 // NewHandler serves the metrics of the snapshot that takeSnapshot returns, and those of the process and the Go runtime.
 func NewHandler(takeSnapshot func() Snapshot) http.Handler {
+	return newHandler(func(w seriesWriter) { takeSnapshot().writeSeries(w) })
+}
+
+func newHandler(collector snapshotCollector) http.Handler {
 	getHandler := sync.OnceValue(func() http.Handler {
 		registry := prometheus.NewRegistry()
 		registry.MustRegister(
-			snapshotCollector(takeSnapshot),
+			collector,
 			collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
 			collectors.NewGoCollector(),
 		)
@@ -30,13 +34,13 @@ func NewHandler(takeSnapshot func() Snapshot) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) { getHandler().ServeHTTP(writer, request) })
 }
 
-type snapshotCollector func() Snapshot
+type snapshotCollector func(seriesWriter)
 
 // Describe sends nothing, because the epoch series exist only while there is such an epoch.
 func (snapshotCollector) Describe(chan<- *prometheus.Desc) {}
 
-func (takeSnapshot snapshotCollector) Collect(output chan<- prometheus.Metric) {
-	takeSnapshot().writeSeries(seriesWriter{output: output})
+func (writeSeries snapshotCollector) Collect(output chan<- prometheus.Metric) {
+	writeSeries(seriesWriter{output: output})
 }
 
 // seriesWriter emits samples that share labels.
