@@ -2,6 +2,7 @@ package tuvara_test
 
 import (
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -13,6 +14,8 @@ import (
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/standby"
 	"github.com/tuvara-chain/tuvara/internal/require"
+	"github.com/tuvara-chain/tuvara/internal/service/gossipservice"
+	"github.com/tuvara-chain/tuvara/internal/system/store"
 	"github.com/tuvara-chain/tuvara/test/nodetest"
 )
 
@@ -21,6 +24,13 @@ func createTakeoverFile(t *testing.T, directory string) string {
 	path := filepath.Join(directory, "confirm-takeover")
 	require.NoError(t, os.WriteFile(path, nil, 0o600))
 	return path
+}
+
+func createBackup(t *testing.T, directory string) string {
+	t.Helper()
+	backup := filepath.Join(t.TempDir(), "backup")
+	require.NoError(t, store.Backup(t.Context(), slog.Default(), directory, backup, gossipservice.EncodeBackupHistory()...))
+	return backup
 }
 
 // startFullNetwork returns four nodes that have all addresses.
@@ -54,6 +64,26 @@ func startWaitingProcess(t *testing.T, network *nodetest.Network) (first, second
 	return first, second
 }
 
+func TestBackupOfRunningNodeHasItsShareAndWaitsForIt(t *testing.T) {
+	t.Parallel()
+	network := startFullNetwork(t)
+	nodetest.AnnounceEpoch(t, network.NewAnnouncement(1, 4, time.Hour), network.Nodes...)
+	original := network.Nodes[3]
+	expected := original.WaitForState(t, 1, api.StateSucceeded)
+	network.Configs[3].DataDirectory = createBackup(t, network.Configs[3].DataDirectory)
+	restored := network.StartNode(t, 3)
+	nodetest.WaitUntil(t, "the original knows of the restored node", func() bool { return original.GetStatus().SecondProcessIP != "" })
+	if original.GetStatus().Standby || !restored.GetStatus().Standby {
+		t.Fatal("the restored node is not the one in standby")
+	}
+	for _, node := range append(network.Nodes[:3:3], original) {
+		require.NoError(t, node.Stop())
+	}
+	if view := restored.WaitForState(t, 1, api.StateSucceeded); view.PublicShare != expected.PublicShare {
+		t.Errorf("the restored public share is %s, expected %s", view.PublicShare, expected.PublicShare)
+	}
+}
+
 func TestCopiedKeysVoteAmongFewValidators(t *testing.T) {
 	t.Parallel()
 	network := nodetest.NewNetwork(t, 8)
@@ -72,6 +102,9 @@ func TestReplacementVotesOnlyInLaterCeremonies(t *testing.T) {
 	t.Parallel()
 	for name, prepareDirectory := range map[string]func(t *testing.T, network *nodetest.Network){
 		"empty directory": func(t *testing.T, network *nodetest.Network) { network.Configs[3].DataDirectory = t.TempDir() },
+		"backup": func(t *testing.T, network *nodetest.Network) {
+			network.Configs[3].DataDirectory = createBackup(t, network.Configs[3].DataDirectory)
+		},
 		"confirmed backup": func(t *testing.T, network *nodetest.Network) {
 			createTakeoverFile(t, network.Configs[3].DataDirectory)
 			require.NoError(t, network.StartNode(t, 3).Stop())

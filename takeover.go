@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	takeoverPollInterval = 2 * time.Second
+	requestPollInterval = 2 * time.Second
 	// takeoverCommitTime is the duration of a commit after which a process in standby takes over. Probes of a process that
 	// nobody can dial take the rest of the 30 s.
 	takeoverCommitTime = 10 * time.Second
@@ -51,15 +51,18 @@ func (n *Node) removeTakeoverFile() error {
 	return nil
 }
 
-// watchTakeoverFile confirms a takeover whenever the file appears. The health conditions report a failed data directory.
-func (n *Node) watchTakeoverFile(ctx context.Context) error {
-	ticker := time.NewTicker(takeoverPollInterval)
+// watchRequestFiles answers a backup or confirms a takeover whenever its file appears. The health conditions report a failed data directory.
+func (n *Node) watchRequestFiles(ctx context.Context) error {
+	ticker := time.NewTicker(requestPollInterval)
 	defer ticker.Stop()
 	for {
 		select {
 		case <-ctx.Done():
 			return nil
 		case <-ticker.C:
+		}
+		if err := n.store.AnswerBackupRequest(); err != nil {
+			n.config.Logger.Warn("could not copy the database for a backup", "error", err)
 		}
 		if exists, _ := n.hasTakeoverFile(); !exists {
 			continue

@@ -35,6 +35,7 @@ type commandLine struct {
 	Peers    peersCommand    `cmd:"" help:"List a running node's connections."`
 	Ceremony ceremonyCommand `cmd:"" help:"Show the progress of a ceremony and what it waits for."`
 	Doctor   doctorCommand   `cmd:"" help:"Check a running node's key file, disk, clock, reachability and CPU."`
+	Backup   backupCommand   `cmd:"" help:"Copy a data directory consistently, also while its node runs."`
 	Verify   verifyCommand   `cmd:"" help:"Check a certificate offline. Exit 0: success certificate; 3: failure certificate; 1: invalid."`
 	Calldata calldataCommand `cmd:"" help:"Print verified handovers, rounds or messages as call data for the Solidity light client."`
 	Seats    seatsCommand    `cmd:"" help:"Print what a total weight costs with given stakes, and the chance that a coalition gets too many seats."`

@@ -40,6 +40,12 @@ func LoadHistory(disk Scanner, now time.Time, hasRecords bool) (history standby.
 	return history, true, nil
 }
 
+// EncodeBackupHistory returns the history of a directory that was never the active one. A node that starts with it waits while
+// the original runs, and votes only in later ceremonies, so it cannot contradict a vote that its backup lacks.
+func EncodeBackupHistory() []store.Record {
+	return encodeHistory(&standby.History{Origin: standby.OriginSuccessor})
+}
+
 // encodeHistory returns no record if history is nil.
 func encodeHistory(history *standby.History) []store.Record {
 	if history == nil {

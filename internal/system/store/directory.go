@@ -139,6 +139,7 @@ func restrictMode(path string) error {
 func isSharedDirectory(path string, mode fs.FileMode) bool {
 	entries, err := os.ReadDir(path)
 	return err != nil || mode&fs.ModeSticky != 0 || slices.ContainsFunc(entries, func(entry fs.DirEntry) bool {
-		return !slices.Contains([]string{FileName, RoundDirectoryName, TranscriptDirectoryName, TokenFileName, TakeoverFileName, spareFileName, "lost+found"}, entry.Name())
+		return !slices.Contains([]string{FileName, RoundDirectoryName, TranscriptDirectoryName, TokenFileName, TakeoverFileName, spareFileName,
+			backupRequestName, backupCopyName, "lost+found"}, entry.Name())
 	})
 }
