@@ -108,6 +108,32 @@ func TestReleaseBeforeTheKeyStartsTheEpochOnEveryNode(t *testing.T) {
 	}
 }
 
+func TestReplacedKeySignsUntilItsSuccessorDoes(t *testing.T) {
+	t.Parallel()
+	network := nodetest.NewNetwork(t, 5)
+	first := network.NewVersion2Announcement(1, 4, time.Hour, chain.ChainPaced)
+	registry := chain.Registry{Height: 1, Validators: slices.Delete(slices.Clone(network.File.Validators), 3, 4)}
+	network.File.Validators = network.File.Validators[:4]
+	for index := range 5 {
+		nodetest.AnnounceEpoch(t, first, network.StartNode(t, index))
+	}
+	network.Nodes[3].WaitForState(t, 1, api.StateSucceeded)
+	for _, node := range network.Nodes {
+		require.NoError(t, node.PutValidators(registry))
+	}
+	require.NoError(t, network.Nodes[3].Stop())
+	oldNode, newNode := network.StartNode(t, 3), network.Nodes[4]
+	second := network.NewVersion2Announcement(2, 4, 2*time.Hour, chain.ChainPaced)
+	second.Members = registry.Validators
+	nodetest.AnnounceEpoch(t, second, network.Nodes...)
+	newNode.WaitForState(t, 2, api.StateSucceeded)
+	// Only two members get each release, so each round needs both.
+	for index, signer := range []*nodetest.Node{oldNode, newNode} {
+		releaseRound(t, uint64(index+1), 1, network.Nodes[0], signer)
+		waitForRound(t, uint64(index+1), 1, network.Nodes[1], newNode)
+	}
+}
+
 func TestInfoHasNoLastModifiedInTheFuture(t *testing.T) {
 	t.Parallel()
 	network := nodetest.StartNetwork(t, 4)
