@@ -6,6 +6,9 @@ go 1.25.7
 
 toolchain go1.27.3
 
+// Some npm packages contain Go files.
+ignore node_modules
+
 require (
 	filippo.io/edwards25519 v1.2.0
 	github.com/alecthomas/kong v1.17.0

@@ -63,9 +63,6 @@ func NewEVM(fork Fork) (*EVM, error) {
 	return &EVM{&runtime.Config{ChainConfig: &rules, State: database, GasLimit: gasLimit, BlockNumber: big.NewInt(1), Random: &common.Hash{}}}, err
 }
 
-// SetTime sets the block's timestamp.
-func (e *EVM) SetTime(unixSeconds int64) { e.config.Time = uint64(unixSeconds) }
-
 // Contract is a deployed contract.
 type Contract struct {
 	Address common.Address

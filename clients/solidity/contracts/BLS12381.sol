@@ -1,6 +1,9 @@
 // SPDX-License-Identifier: Apache-2.0
 pragma solidity ^0.8.28;
 
+// Calls of the precompiles in place save 11,500 gas over bytes.concat: journal/light-clients.md.
+/* solhint-disable no-inline-assembly */
+
 /// @title BLS signatures with keys on G1 and signatures on G2, on the precompiles of EIP-2537
 /// @author The Tuvara authors
 /// @notice Points are uncompressed, with 48 big-endian bytes for each coordinate: a key is x and y, and a signature is
@@ -10,6 +13,7 @@ library BLS12381 {
     uint256 internal constant KEY_SIZE = 96;
     uint256 internal constant SIGNATURE_SIZE = 192;
 
+    address private constant SHA256 = address(0x02);
     address private constant MODEXP = address(0x05);
     address private constant G1_MSM = address(0x0c);
     address private constant G2_ADD = address(0x0d);
@@ -39,7 +43,14 @@ library BLS12381 {
     function checkKey(bytes memory key) internal view {
         if (key.length != KEY_SIZE || keccak256(key) == keccak256(new bytes(KEY_SIZE))) revert InvalidKey();
         // Unlike the addition, the multiplication checks the subgroup.
-        _callPrecompile(G1_MSM, abi.encodePacked(_padKey(key), uint256(1)), 128);
+        uint256[5] memory input;
+        (input[0], input[1], input[2], input[3]) = _padKey(key);
+        input[4] = 1;
+        uint256 pointer;
+        assembly ("memory-safe") {
+            pointer := input
+        }
+        _callPrecompile(G1_MSM, pointer, 160, pointer, 128);
     }
 
     /// @notice Reports whether signature is the signature of message. It reverts if that is not a point of G2.
@@ -48,13 +59,22 @@ library BLS12381 {
     /// @param signature SIGNATURE_SIZE bytes.
     /// @return Whether e(key, H(message)) = e(G, signature).
     function isSignature(bytes memory key, bytes memory message, bytes calldata signature) internal view returns (bool) {
-        bytes memory firstPair = bytes.concat(_padKey(key), _hashToG2(message));
-        bytes memory secondPair = bytes.concat(
-            abi.encode(GENERATOR_X_HIGH, GENERATOR_X_LOW, NEGATED_GENERATOR_Y_HIGH, NEGATED_GENERATOR_Y_LOW),
-            _padExtensionElement(signature[:96]),
-            _padExtensionElement(signature[96:])
-        );
-        return uint256(bytes32(_callPrecompile(PAIRING_CHECK, bytes.concat(firstPair, secondPair), 32))) == 1;
+        // Two pairs, each of 4 words for G1 and 8 for G2.
+        uint256[24] memory input;
+        (input[0], input[1], input[2], input[3]) = _padKey(key);
+        (input[12], input[13], input[14], input[15]) = (GENERATOR_X_HIGH, GENERATOR_X_LOW, NEGATED_GENERATOR_Y_HIGH, NEGATED_GENERATOR_Y_LOW);
+        uint256 pointer;
+        assembly ("memory-safe") {
+            pointer := input
+            // The precompiles take c0 before c1.
+            calldatacopy(add(input, 528), add(signature.offset, 48), 48)
+            calldatacopy(add(input, 592), signature.offset, 48)
+            calldatacopy(add(input, 656), add(signature.offset, 144), 48)
+            calldatacopy(add(input, 720), add(signature.offset, 96), 48)
+        }
+        _hashToG2(message, pointer + 128);
+        _callPrecompile(PAIRING_CHECK, pointer, 768, pointer, 32);
+        return input[0] == 1;
     }
 
     /// @notice Returns the compressed form, which a handover signs.
@@ -80,42 +100,71 @@ library BLS12381 {
         return isLarger ? COMPRESSION_FLAG | SIGN_FLAG : COMPRESSION_FLAG;
     }
 
-    function _padKey(bytes memory key) private pure returns (bytes memory) {
-        (bytes32 first, bytes32 second, bytes32 third) = abi.decode(key, (bytes32, bytes32, bytes32));
-        return abi.encodePacked(bytes16(0), first, bytes16(second), bytes16(0), bytes16(second << 128), third);
+    function _padKey(bytes memory key) private pure returns (uint256 xHigh, uint256 xLow, uint256 yHigh, uint256 yLow) {
+        assembly ("memory-safe") {
+            xHigh := shr(128, mload(add(key, 32)))
+            xLow := mload(add(key, 48))
+            yHigh := shr(128, mload(add(key, 80)))
+            yLow := mload(add(key, 96))
+        }
     }
 
-    // The precompiles take c0 before c1.
-    function _padExtensionElement(bytes calldata element) private pure returns (bytes memory) {
-        return abi.encodePacked(bytes16(0), element[48:], bytes16(0), element[:48]);
+    // RFC 9380's hash_to_curve, into 8 words at output. The map clears the cofactor, which is linear, so the sum needs no further step.
+    function _hashToG2(bytes memory message, uint256 output) private view {
+        // Two points of 8 words. The second one's words first hold the 4 field elements.
+        uint256 points = _allocate(512);
+        uint256 elements = points + 256;
+        _expandMessage(message, elements);
+        // Each element is reduced by raising it to the power 1, modulo the field's modulus.
+        uint256[8] memory power = [64, 32, 64, 0, 0, 1, MODULUS_HIGH, MODULUS_LOW];
+        for (uint256 element = elements; element < elements + 256; element += 64) {
+            uint256 pointer;
+            assembly ("memory-safe") {
+                pointer := power
+                mcopy(add(power, 96), element, 64)
+            }
+            _callPrecompile(MODEXP, pointer, 256, element, 64);
+        }
+        _callPrecompile(MAP_FP2_TO_G2, elements, 128, points, 256);
+        _callPrecompile(MAP_FP2_TO_G2, elements + 128, 128, elements, 256);
+        _callPrecompile(G2_ADD, points, 512, output, 256);
     }
 
-    // RFC 9380's hash_to_curve. The map clears the cofactor, which is linear, so the sum needs no further step.
-    function _hashToG2(bytes memory message) private view returns (bytes memory) {
+    // RFC 9380's expand_message_xmd, into 8 words at output.
+    function _expandMessage(bytes memory message, uint256 output) private view {
         // The ciphersuite and its length.
         bytes memory domain = "BLS_SIG_BLS12381G2_XMD:SHA-256_SSWU_RO_NUL_\x2b";
         bytes32 seed = sha256(abi.encodePacked(bytes32(0), bytes32(0), message, uint16(256), uint8(0), domain));
-        bytes[4] memory elements;
-        bytes32 low;
-        for (uint8 index = 0; index < 4; ++index) {
-            bytes32 high = sha256(abi.encodePacked(seed ^ low, 2 * index + 1, domain));
-            low = sha256(abi.encodePacked(seed ^ high, 2 * index + 2, domain));
-            elements[index] = _reduce(high, low);
+        bytes memory input = abi.encodePacked(seed, uint8(1), domain);
+        for (uint256 index = 0; index < 8; ++index) {
+            uint256 pointer;
+            uint256 word;
+            assembly ("memory-safe") {
+                pointer := add(input, 32)
+                word := add(output, shl(5, index))
+            }
+            _callPrecompile(SHA256, pointer, input.length, word, 32);
+            assembly ("memory-safe") {
+                mstore(pointer, xor(seed, mload(word)))
+                mstore8(add(pointer, 32), add(index, 2))
+            }
         }
-        bytes memory first = _callPrecompile(MAP_FP2_TO_G2, bytes.concat(elements[0], elements[1]), 256);
-        bytes memory second = _callPrecompile(MAP_FP2_TO_G2, bytes.concat(elements[2], elements[3]), 256);
-        return _callPrecompile(G2_ADD, bytes.concat(first, second), 256);
     }
 
-    // Raises a 64-byte number to the power 1, modulo the field's modulus.
-    function _reduce(bytes32 high, bytes32 low) private view returns (bytes memory) {
-        return _callPrecompile(MODEXP, abi.encode(64, 32, 64, high, low, 1, MODULUS_HIGH, MODULUS_LOW), 64);
+    function _allocate(uint256 size) private pure returns (uint256 pointer) {
+        assembly ("memory-safe") {
+            pointer := mload(0x40)
+            mstore(0x40, add(pointer, size))
+        }
     }
 
     // A call to an address without a precompile succeeds with an empty output.
-    function _callPrecompile(address precompile, bytes memory input, uint256 outputSize) private view returns (bytes memory) {
-        (bool hasSucceeded, bytes memory output) = precompile.staticcall(input);
-        if (!hasSucceeded || output.length != outputSize) revert PrecompileFailed(precompile);
-        return output;
+    function _callPrecompile(address precompile, uint256 input, uint256 inputSize, uint256 output, uint256 outputSize) private view {
+        bool hasSucceeded;
+        assembly ("memory-safe") {
+            hasSucceeded := staticcall(gas(), precompile, input, inputSize, output, outputSize)
+            hasSucceeded := and(hasSucceeded, eq(returndatasize(), outputSize))
+        }
+        if (!hasSucceeded) revert PrecompileFailed(precompile);
     }
 }

@@ -8,6 +8,9 @@ import { Verifier, type Epoch, type Round } from "./verifier.js";
 /** Eight times a page of handovers. */
 const MAX_REPLY_SIZE = 1 << 20;
 
+/** A larger batch gains little, and blocks a page for longer. */
+const BATCH_SIZE = 16;
+
 export interface RequestOptions {
   /** Without it, a call waits for its reply for ever. */
   readonly signal?: AbortSignal;
@@ -69,16 +72,29 @@ export class LightClient extends Verifier {
   /** Stops at a page without a later trusted epoch, so that a server needs valid signatures to prolong the call. */
   async #followPages(afterEpoch: bigint, lastEpoch: bigint, options: RequestOptions): Promise<void> {
     while (afterEpoch < lastEpoch) {
-      const pageStart = afterEpoch;
-      for (const handover of await this.#fetchPage(afterEpoch, options)) {
-        if (!this.hasEpoch(handover.epoch)) this.#applyListedHandover(handover);
-        if (this.hasEpoch(handover.epoch) && handover.epoch > afterEpoch) afterEpoch = handover.epoch;
+      const page = await this.#fetchPage(afterEpoch, options);
+      for (let start = 0; start < page.length; start += BATCH_SIZE) {
+        if (start > 0) await new Promise((resolve) => setTimeout(resolve));
+        options.signal?.throwIfAborted();
+        this.#applyBatch(page.slice(start, start + BATCH_SIZE));
       }
-      if (afterEpoch === pageStart) return;
+      const lastTrusted = page.filter(({ epoch }) => this.hasEpoch(epoch)).at(-1);
+      if (lastTrusted === undefined || lastTrusted.epoch <= afterEpoch) return;
+      afterEpoch = lastTrusted.epoch;
+    }
+  }
+
+  #applyBatch(handovers: Handover[]): void {
+    try {
+      this.applyHandovers(handovers.filter(({ epoch }) => !this.hasEpoch(epoch)));
+    } catch {
+      // One by one, the valid ones are kept, and an error names its handover.
+      for (const handover of handovers) this.#applyListedHandover(handover);
     }
   }
 
   #applyListedHandover(handover: Handover): void {
+    if (this.hasEpoch(handover.epoch)) return;
     try {
       this.applyHandover(handover);
     } catch (error) {

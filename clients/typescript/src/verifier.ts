@@ -1,6 +1,6 @@
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
-import { decodePublicKey, isSignature, type PublicKey } from "./bls.js";
+import { areSignatures, decodePublicKey, type PublicKey, type SignatureCheck } from "./bls.js";
 import {
   encodeHandover, encodeMessage, encodeRound, parseTrustedKey, readUint64,
   type Handover, type SignedMessage, type SignedRound, type TrustedKey,
@@ -57,14 +57,28 @@ export class Verifier {
 
   /** Verifies a handover, and then trusts its epoch. A valid handover to an epoch that is already trusted changes nothing. */
   applyHandover(handover: Handover): void {
-    const previous = this.#getEntry(handover.previousEpoch);
-    const epoch = readUint64("epoch", handover.epoch);
-    const name = `handover from epoch ${previous.trusted.epoch} to ${epoch}`;
-    if (epoch <= previous.trusted.epoch) throw createFieldError("epoch", epoch, `more than previous_epoch ${previous.trusted.epoch}`);
-    const key = decodePublicKey(handover.groupKey);
-    checkSignature(name, previous, encodeHandover(handover), handover.signature);
+    this.applyHandovers([handover]);
+  }
 
-    const { epochStart, beaconPeriod } = handover;
+  /** Applies handovers in their order, and faster than one by one. If one signature is invalid, it applies none. */
+  applyHandovers(handovers: readonly Handover[]): void {
+    // A key that is here signs only after its own handover was added: any refusal below ends the call.
+    const pendingKeys = new Map<bigint, PublicKey>();
+    const checks = handovers.map((handover) => {
+      const [previousEpoch, epoch] = [readUint64("previous_epoch", handover.previousEpoch), readUint64("epoch", handover.epoch)];
+      const key = pendingKeys.get(previousEpoch) ?? this.#getEntry(previousEpoch).key;
+      if (epoch <= previousEpoch) throw createFieldError("epoch", epoch, `more than previous_epoch ${previousEpoch}`);
+      const nextKey = decodePublicKey(handover.groupKey);
+      pendingKeys.set(epoch, nextKey);
+      return { key, message: encodeHandover(handover), signature: handover.signature, handover: { ...handover, epoch }, nextKey };
+    });
+    checkSignatures(`handover to epoch ${handovers.map(({ epoch }) => epoch).join(" or ")}`, checks);
+    for (const { handover, nextKey } of checks) this.#addSuccessor(handover, nextKey);
+  }
+
+  #addSuccessor(handover: Handover, key: PublicKey): void {
+    const name = `handover from epoch ${handover.previousEpoch} to ${handover.epoch}`;
+    const { epoch, epochStart, beaconPeriod } = handover;
     const next = { epoch, groupKey: handover.groupKey.toLowerCase(), ceremonyId: handover.ceremonyId.toLowerCase(), epochStart, beaconPeriod };
     const existing = this.#entries.get(epoch)?.trusted;
     if (existing !== undefined) {
@@ -72,7 +86,7 @@ export class Verifier {
       if (fields.every((field) => existing[field] === next[field])) return;
       throw new VerificationError("conflict", `${name}: the epoch is already trusted with other values`);
     }
-    if (this.#entries.size - previous.sequence > SUCCESSION_WINDOW) {
+    if (this.#entries.size - this.#getEntry(handover.previousEpoch).sequence > SUCCESSION_WINDOW) {
       throw new VerificationError("expired_epoch", `${name}: the previous epoch is too old to add a successor`);
     }
     this.#addEpoch(next, key);
@@ -84,7 +98,7 @@ export class Verifier {
     const { epoch, epochStart, beaconPeriod } = entry.trusted;
     const round = readUint64("round", signed.round);
     if (round === 0n) throw createFieldError("round", round, "at least 1");
-    checkSignature(`round ${round} of epoch ${epoch}`, entry, encodeRound(round), signed.signature);
+    checkSignatures(`round ${round} of epoch ${epoch}`, [{ key: entry.key, message: encodeRound(round), signature: signed.signature }]);
     const verified = { epoch, round, signature: signed.signature, randomness: bytesToHex(sha256(hexToBytes(signed.signature))) };
     if (epochStart === undefined || typeof beaconPeriod !== "bigint") return verified;
     return { ...verified, time: new Date(Number((epochStart + (round - 1n) * beaconPeriod) / 1_000_000n)) };
@@ -101,7 +115,7 @@ export class Verifier {
     const signingBytes = encodeMessage(message);
     const { ceremonyId } = entry.trusted;
     if (ceremonyId !== undefined && message.ceremonyId.toLowerCase() !== ceremonyId) throw createFieldError("ceremony_id", message.ceremonyId, ceremonyId);
-    checkSignature(`message ${message.index} of epoch ${message.epoch}`, entry, signingBytes, message.signature);
+    checkSignatures(`message ${message.index} of epoch ${message.epoch}`, [{ key: entry.key, message: signingBytes, signature: message.signature }]);
   }
 
   #getEntry(epoch: bigint): Entry {
@@ -116,8 +130,6 @@ export class Verifier {
   }
 }
 
-function checkSignature(name: string, signer: Entry, signingBytes: Uint8Array, signature: string): void {
-  if (!isSignature(signer.key, signingBytes, signature)) {
-    throw new VerificationError("invalid", `${name}: signature does not match the group key of epoch ${signer.trusted.epoch}`);
-  }
+function checkSignatures(name: string, checks: readonly SignatureCheck[]): void {
+  if (!areSignatures(checks)) throw new VerificationError("invalid", `${name}: signature does not match the signer's group key`);
 }

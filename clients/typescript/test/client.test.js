@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import test from "node:test";
+import { bls12_381 as bls } from "@noble/curves/bls12-381.js";
 import { formatTrustedKey, LightClient, parseJson, readHandover, readRound, Verifier } from "@tuvara/light-client";
 import { startServer } from "./browser.js";
 
@@ -57,6 +58,25 @@ test("the client keeps the handovers before a forged one", async (t) => {
     await assert.rejects(client.followHandovers(), { code: "invalid" });
     assert.equal(client.getLatestEpoch().epoch, BigInt(1 + forgedIndex));
   }
+});
+
+test("a batch applies nothing if its signatures have errors that cancel", () => {
+  const [first, second, third] = [1, 2, 3].map((epoch) => readHandover(findHandover(epoch, epoch + 1)));
+  const shiftSignature = (handover, offset) => ({ ...handover, signature: bls.G2.Point.fromHex(handover.signature).add(offset).toHex() });
+  const verifier = new Verifier(trustedKey);
+  const forged = [first, shiftSignature(second, bls.G2.Point.BASE), shiftSignature(third, bls.G2.Point.BASE.negate())];
+  assert.throws(() => verifier.applyHandovers(forged), { code: "invalid" });
+  assert.equal(verifier.getLatestEpoch().epoch, 1n);
+  verifier.applyHandovers([first, second, third]);
+  assert.equal(verifier.getLatestEpoch().epoch, 4n);
+});
+
+test("a batch stops at a conflict, and lets no conflicting key sign", () => {
+  const { steps } = scenarios.find(({ name }) => name === "two successors");
+  const conflicting = steps.find(({ name }) => name === "signed with another key").handover;
+  const verifier = new Verifier(trustedKey);
+  assert.throws(() => verifier.applyHandovers([conflicting, findHandover(1, 3), findHandover(3, 5)].map(readHandover)), { code: "conflict" });
+  assert.equal(verifier.getLatestEpoch().epoch, 3n);
 });
 
 test("the client refuses valid replies to other requests", async (t) => {
