@@ -61,6 +61,19 @@ func (k *sharedKey) signRounds(count int) (rounds []SignedRound) {
 	return rounds
 }
 
+func TestMapMatchesGnarkForRealImaginaryAndZeroInputs(t *testing.T) {
+	for a0 := range int64(9) {
+		for a1 := range int64(9) {
+			var u bls.E2
+			u.A0.SetInt64(a0 - 4)
+			u.A1.SetInt64(a1 - 4)
+			if mapToIsogenousCurve(&u) != bls.MapToCurve2(&u) {
+				t.Errorf("the point for u = %s differs from gnark-crypto's", &u)
+			}
+		}
+	}
+}
+
 func TestHashToPointMatchesGnark(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		message := rapid.SliceOf(rapid.Byte()).Draw(t, "message")

@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"runtime"
 	"strings"
 	"time"
 
 	"github.com/tuvara-chain/tuvara"
+	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/system/startup"
 )
@@ -47,7 +49,7 @@ func (c *runCommand) runNode(ctx context.Context, logger *slog.Logger) error {
 	}
 	raiseTimerSlack()
 	limitHeapGrowth()
-	addSpareProcessors()
+	hasSpareProcessors := addSpareProcessors()
 	node, err := c.openNode(ctx, config)
 	if ctx.Err() != nil && errors.Is(err, context.Cause(ctx)) {
 		config.Logger.Info("start interrupted", "error", err)
@@ -55,6 +57,11 @@ func (c *runCommand) runNode(ctx context.Context, logger *slog.Logger) error {
 	}
 	if err != nil {
 		return err
+	}
+	if hasSpareProcessors && runtime.NumCPU() == 1 {
+		if events, err := node.Subscribe(ctx, api.EventEpoch); err == nil { // Run reports a node that has stopped.
+			go removeSpareProcessorsDuringBurns(events, runtime.GOMAXPROCS)
+		}
 	}
 	if err := errors.Join(node.Run(ctx), node.Close()); err != nil {
 		config.Logger.Error("node failed", "error", err)

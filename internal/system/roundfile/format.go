@@ -85,7 +85,7 @@ func (f format) encodePage(pageIndex uint64, kind pageKind, count int, body []by
 }
 
 func (f format) encodeHead(pageIndex uint64, h head) []byte {
-	fields, _ := binary.Append(nil, byteOrder, h.headFields) // Fails only for a type without a fixed size.
+	fields, _ := binary.Append(make([]byte, 0, pageSize), byteOrder, h.headFields) // Fails only for a type without a fixed size.
 	return f.encodePage(pageIndex, headPage, len(h.records), appendRecords(fields, h.records))
 }
 
