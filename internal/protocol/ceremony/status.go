@@ -215,7 +215,11 @@ func (c *Ceremony) explainStatus() (string, []int) {
 				c.sync.GetSynced().GetWeight(), c.parameters.committee.GetFaultLimit()+1, c.parameters.getWeightUnit()),
 			c.parameters.selectMembers(func(member int) bool { return member != c.parameters.self && !c.sync.IsSynced(member) })
 	case api.PhaseDealing, api.PhaseDealingAgreement:
-		return c.dealings.explainStatus()
+		reason, awaited := c.dealings.explainStatus()
+		if download := c.bodies.DescribeDownload(); download != "" {
+			reason += "; download: " + download
+		}
+		return reason, awaited
 	case api.PhaseVerifying:
 		return fmt.Sprintf("verified %d of %d dealings", c.outcome.summary.VerifiedCount, c.countDealings()), nil
 	case api.PhaseReporting, api.PhaseComplaintAgreement:

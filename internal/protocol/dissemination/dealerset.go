@@ -71,7 +71,12 @@ func (s dealerSet) countDifference(other dealerSet) (count int) {
 }
 
 func (s dealerSet) isSubsetOf(other dealerSet) bool {
-	return s.countDifference(other) == 0
+	for index, word := range s {
+		if word&^other[index] != 0 {
+			return false
+		}
+	}
+	return true
 }
 
 // iterateDifference yields the positions that other lacks, in ascending order.

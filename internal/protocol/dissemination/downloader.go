@@ -1,6 +1,7 @@
 package dissemination
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -13,16 +14,17 @@ const (
 	// A failed request pauses its source for minBackoff, which doubles with each further unit of penalty.
 	minBackoff = 200 * time.Millisecond
 	maxBackoff = 30 * time.Second
-	// A request is late after lateDelay and twice the median latency. For a hedge, that term is at most maxHedgeLatency,
-	// because the latencies of a full window say little about the last requests.
-	lateDelay       = 100 * time.Millisecond
-	maxHedgeLatency = 400 * time.Millisecond
+	// checkInterval is the time between two checks of the requests in flight.
+	checkInterval = 40 * time.Millisecond
+	// hedgeDelay is the time without a new dealing after which each check hedges a request.
+	hedgeDelay = 100 * time.Millisecond
 	// The timeouts double each time that the duplicates use up their budget, up to maxTimeoutDoublingCount times.
 	maxTimeoutDoublingCount = 3
 	// A request by dealer takes at most the window divided by minRequestCount, which keeps bursts short.
 	minRequestCount = 8
-	// laggingDeliveryCount deliveries in a row must show that this member lags.
+	// laggingDeliveryCount deliveries in a row must show that this member lags, by at least minLagCount dealings.
 	laggingDeliveryCount = 4
+	minLagCount          = 16
 	// maxRemainderPause exceeds the time from the last part to the certificate.
 	maxRemainderPause = 5 * time.Second
 )
@@ -33,13 +35,16 @@ type downloader struct {
 	window     window
 	candidates candidateList
 	hashes     hashTable
-	// waiting holds the sources in sourceRequested and sourceBackingOff.
+	// waiting holds the sources in sourceRequested and sourceBackingOff, in the order of their requests.
 	waiting []*peer
 	timer   timing.Deadline
 	// dealerRequestCount is the number of requests by dealer in flight.
 	dealerRequestCount int
 	lastRequestID      uint64
-	progressAt         time.Duration
+	// progressAt is when the last new dealing arrived, and checkedAt when the requests were last checked.
+	progressAt, checkedAt time.Duration
+	// lastDeliveredSentAt is when the latest of the delivered requests was sent.
+	lastDeliveredSentAt time.Duration
 	// laggingCount is the number of deliveries in a row from sources that were far ahead.
 	laggingCount int
 	isVoting     bool
@@ -66,7 +71,7 @@ func (d *downloader) handleStatus(p *peer, claimed dealerSet, status *wire.Deali
 	if p.request != nil {
 		p.request.isAccepted = true
 	}
-	d.candidates.update(p, d.window.getMedianLatency())
+	d.candidates.add(p)
 }
 
 func (d *downloader) removeSource(p *peer) {
@@ -156,6 +161,7 @@ func (d *downloader) countObtained(sent *request) (count int) {
 func (d *downloader) recordDelivery(p *peer, size int) {
 	p.lastLatency = d.now - p.request.sentAt
 	p.lastSize = size
+	d.lastDeliveredSentAt = max(d.lastDeliveredSentAt, p.request.sentAt)
 	d.setPenalty(p, 0)
 	d.window.latencies.add(p.lastLatency)
 	if p.step == sourceRequested {
@@ -174,7 +180,7 @@ func (d *downloader) updatePhase(source *peer) {
 		return
 	}
 	d.laggingCount++
-	if !d.window.isCongested() || source.held.countDifference(d.held) < d.heldCount+maxHedgedCount {
+	if !d.window.isCongested() || source.held.countDifference(d.held) < d.heldCount+minLagCount {
 		d.laggingCount = 0
 	}
 	if d.laggingCount == laggingDeliveryCount {
@@ -203,16 +209,15 @@ func (d *downloader) resumeRemainders() {
 
 // releaseRequest returns a request's part of the window, and lets other sources be asked for its dealings.
 func (d *downloader) releaseRequest(sent *request, lateCount int) {
-	d.releaseWindow(sent)
+	if sent.isReleased {
+		return
+	}
+	sent.isReleased = true
+	d.window.usedSize -= sent.size
 	if sent.dealers != nil {
 		d.dealerRequestCount--
 	}
 	d.addAttempts(sent, attempts{activeCount: -1, lateCount: lateCount})
-}
-
-func (d *downloader) releaseWindow(sent *request) {
-	d.window.usedSize -= sent.reservedSize
-	sent.reservedSize = 0
 }
 
 func (d *downloader) addAttempts(sent *request, change attempts) {
@@ -236,55 +241,68 @@ func (d *downloader) resumeSource(p *peer) {
 		d.waiting = removeElement(d.waiting, p)
 		p.step = sourceIdle
 	}
-	d.candidates.update(p, d.window.getMedianLatency())
+	d.candidates.add(p)
 	d.hashes.hasWork = true
 }
 
-// computeDeadline returns when a waiting source's request times out, or its backoff ends.
-func (d *downloader) computeDeadline(p *peer) time.Duration {
-	if p.step == sourceBackingOff {
-		return p.retryAt
+// extendTimeout makes this member wait longer once it has mistaken late dealings for lost ones.
+func (d *downloader) extendTimeout(timeout time.Duration) time.Duration {
+	return timeout << min(d.countSpentBudgets(), maxTimeoutDoublingCount)
+}
+
+// hasTimedOut reports whether a later request has overtaken a request by the timeout, or no dealing at all has arrived for that
+// long. A shortage at this end delays all replies alike, so it neither causes a timeout nor postpones one.
+func (d *downloader) hasTimedOut(sent *request, readUntil time.Duration) bool {
+	timeout := responseTimeout
+	if sent.isAccepted {
+		timeout = computeTransferTimeout(sent.size)
 	}
-	expectedSize := 0
-	if p.request.isAccepted {
-		expectedSize = p.request.size
+	return max(d.lastDeliveredSentAt-sent.sentAt, d.computeIdleTime(sent, readUntil)) >= d.extendTimeout(timeout)
+}
+
+func (d *downloader) computeIdleTime(sent *request, readUntil time.Duration) time.Duration {
+	return readUntil - max(sent.sentAt, d.progressAt)
+}
+
+// computeReadTime returns the time until which this member has read its input. Later replies may be in its link's queue or,
+// after a stall, in its sockets.
+func (d *downloader) computeReadTime() time.Duration {
+	if d.stall.end > d.checkedAt {
+		return d.checkedAt - 2*d.window.getQueueDelay()
 	}
-	timeout := d.window.computeTimeout(expectedSize) + d.localLatency + d.getExtraTime()
-	return p.request.sentAt + timeout<<min(d.countSpentBudgets(), maxTimeoutDoublingCount)
+	return d.now - 2*d.window.getQueueDelay()
 }
 
 func (d *downloader) checkWaitingSources() {
+	readUntil := d.computeReadTime()
+	d.checkedAt = d.now
 	d.timer.Stop()
 	for _, p := range slices.Clone(d.waiting) {
-		switch deadline := d.computeDeadline(p); {
-		case d.now < deadline:
-			d.timer.ArmBy(deadline)
-			if p.step == sourceRequested {
-				d.checkLateness(p.request)
-			}
-		case p.step == sourceRequested:
-			if d.congestion.getExtraTime(d.now) > 0 {
-				d.window.resize(-p.request.size / 2)
-			}
+		switch {
+		case p.step == sourceBackingOff && d.now < p.retryAt:
+			d.timer.ArmBy(p.retryAt)
+		case p.step == sourceBackingOff:
+			d.resumeSource(p)
+		case d.hasTimedOut(p.request, readUntil):
 			d.releaseRequest(p.request, 1)
 			d.startBackoff(p, timeoutPenalty)
 		default:
-			d.resumeSource(p)
+			d.timer.ArmBy(d.computeNextTick(checkInterval))
 		}
 	}
+	d.hedgeOldestRequest(readUntil)
 }
 
-// checkLateness releases the window of a request that is late on an idle link, so silent sources do not delay other dealings. For
-// the last dealings it also permits a second source, because they delay the key.
-func (d *downloader) checkLateness(sent *request) {
-	d.timer.ArmBy(d.computeNextTick(lateDelay))
-	delay, usualLatency := d.now-sent.sentAt-lateDelay, 2*d.window.getMedianLatency()
-	if delay >= usualLatency+d.getExtraTime() && !d.window.isCongested() {
-		d.releaseWindow(sent)
-	}
-	if !sent.isHedged && sent.form != FormRemainder && d.canHedge() && delay >= min(usualLatency, maxHedgeLatency)+d.getExtraTime()/2 {
-		sent.isHedged = true
-		d.addAttempts(sent, attempts{lateCount: 1})
+// hedgeOldestRequest lets an idle member ask other sources for the dealings of one request. Their reply overtakes the other
+// requests, which then time out. No key waits for a remainder.
+func (d *downloader) hedgeOldestRequest(readUntil time.Duration) {
+	for _, p := range d.waiting {
+		if p.step == sourceRequested && !p.request.isReleased && p.request.form != FormRemainder {
+			if d.computeIdleTime(p.request, readUntil) >= d.extendTimeout(hedgeDelay)+d.congestion.getExtraTime(d.now)/2 {
+				d.releaseRequest(p.request, 1)
+			}
+			return
+		}
 	}
 }
 
@@ -307,15 +325,12 @@ func (d *downloader) advance(isActive bool) {
 func (d *downloader) requestByDealer() {
 	if d.hasNewlyRequestable && d.window.hasRoom() {
 		d.hasNewlyRequestable = false
-		medianLatency := d.window.getMedianLatency()
 		for _, member := range d.PeerOrder {
-			if p := d.peers[member]; p.step == sourceIdle {
-				d.candidates.update(p, medianLatency)
-			}
+			d.candidates.add(d.peers[member])
 		}
 	}
 	for d.window.hasRoom() {
-		p := d.candidates.takeBest()
+		p := d.candidates.takeBest(d.window.getMedianLatency())
 		if p == nil {
 			return
 		}
@@ -356,7 +371,6 @@ func (d *downloader) startRequest(p *peer, next *request) {
 	next.id = firstRequestID + d.lastRequestID
 	next.sentAt = d.now
 	next.size = (len(next.dealers) + len(next.hashes)) * d.getBodySize(next.form)
-	next.reservedSize = next.size
 	if p.request != nil {
 		p.abandonedSize += p.request.size
 	}
@@ -365,7 +379,7 @@ func (d *downloader) startRequest(p *peer, next *request) {
 	d.waiting = append(d.waiting, p)
 	d.window.usedSize += next.size
 	d.addAttempts(next, attempts{activeCount: 1})
-	d.timer.ArmBy(d.computeNextTick(lateDelay))
+	d.timer.ArmBy(d.computeNextTick(checkInterval))
 	if next.hashes != nil {
 		fetch := &wire.FetchRequest{Id: next.id}
 		for _, hash := range next.hashes {
@@ -393,4 +407,25 @@ func (d *downloader) addDeadlines(wake *timing.Deadline) {
 	if d.heldCount < len(d.PeerOrder) {
 		wake.Merge(d.pushTimer)
 	}
+}
+
+func (d *downloader) describe() string {
+	if d.obtainableCount == 0 && len(d.waiting) == 0 {
+		return ""
+	}
+	var requestedCount, requestCount, unansweredCount int
+	for _, p := range d.waiting {
+		if p.step == sourceRequested {
+			requestedCount += len(p.request.dealers) + len(p.request.hashes)
+			requestCount++
+			if !p.request.isAccepted {
+				unansweredCount++
+			}
+		}
+	}
+	return fmt.Sprintf("%d whole, %d offered (%d held as parts), %d requested from %d sources (%d silent), %d sources paused; "+
+		"window %d of %d kB, queue %d ms, latency %d ms, timeout %d ms, duplicates %d kB",
+		d.heldCount, d.obtainableCount, d.partCount, requestedCount, requestCount, unansweredCount, len(d.waiting)-requestCount,
+		d.window.usedSize/1000, d.window.size/1000, d.window.getQueueDelay().Milliseconds(), d.window.getMedianLatency().Milliseconds(),
+		d.extendTimeout(responseTimeout).Milliseconds(), d.duplicateSize/1000)
 }

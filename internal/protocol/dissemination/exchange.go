@@ -114,8 +114,11 @@ func New(config Config) *Exchange {
 	return &Exchange{table: table, advertiser: advertiser{peerTable: table}, uploader: uploader{peerTable: table, window: newWindow(table.DealingSize)}, downloader: newDownloader(table)}
 }
 
-// SetTime sets the monotonic time, and the delay that this machine adds to a message, by which timeouts grow.
+// SetTime sets the monotonic time, and the delay that this machine adds to a message.
 func (e *Exchange) SetTime(now, localLatency time.Duration) {
+	if len(e.downloader.waiting) > 0 && e.downloader.timer.IsDue(now-idleQueueDelay) {
+		e.table.stall = interval{e.table.now, now}
+	}
 	e.table.now = now
 	e.downloader.admittedCount = 0
 	e.table.localLatency = localLatency
@@ -225,12 +228,14 @@ func (e *Exchange) measureDelays(p *peer, status *wire.DealingStatus) {
 	sentAt := time.Duration(min(status.GetSentAt(), maxTimestamp)) * time.Microsecond
 	table := e.table
 	p.unreportedDelay, p.hasUnreportedDelay = p.delay.measureQueueDelay(sentAt, table.now)
+	p.unreportedDelay -= table.stall.computeOverlap(table.now - p.unreportedDelay)
 	isAnswer := (p.request != nil && !p.request.isAccepted) || (p.sentUpload != nil && status.GetIsAcknowledgement())
 	if !p.hasUnreportedDelay || (!isAnswer && table.now < p.nextSampleAt) {
 		return
 	}
 	p.nextSampleAt = table.now + minSampleInterval
 	addSample := func(w *window, delay time.Duration) {
+		delay = min(delay, maxDelaySample)
 		w.queueDelays.add(delay)
 		table.congestion.addSample(delay, table.now)
 	}
@@ -279,6 +284,9 @@ func (e *Exchange) CountSources(dealer int) int {
 
 // CountObtainable returns the number of dealers with a source.
 func (e *Exchange) CountObtainable() int { return e.downloader.obtainableCount }
+
+// DescribeDownload returns the state of the requests for an operator, or "" if no peer offers a missing dealing.
+func (e *Exchange) DescribeDownload() string { return e.downloader.describe() }
 
 // GetProgressTime returns the monotonic time at which the last new dealing arrived.
 func (e *Exchange) GetProgressTime() time.Duration { return e.downloader.progressAt }

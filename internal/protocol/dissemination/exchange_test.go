@@ -194,12 +194,15 @@ func (f *fixture) announceAll(dealerCount int) {
 	}
 }
 
-// lackManyDealings prevents hedges, through a source that is slow but within its timeout.
-func (f *fixture) lackManyDealings() {
-	const source = 4
-	f.receiveOffer(source, listRange(101, pullMemberCount)...)
-	f.receiveOffer(source)
-	f.takeRequests(source)
+// receiveSteadily waits while a new dealing arrives in each checkInterval, so this member is not idle.
+func (f *fixture) receiveSteadily(duration time.Duration) {
+	for end := f.now + duration; f.now < end; {
+		f.wait(checkInterval)
+		f.runEvent(func() {
+			f.AddDealing(pullMemberCount - f.table.heldCount)
+			f.HandleBatch(pullMemberCount, Batch{DealingCount: 1})
+		})
+	}
 }
 
 func (f *fixture) congestDownlink() {
@@ -211,7 +214,12 @@ func (f *fixture) congestDownlink() {
 
 func TestDealingIsRequestedFromOneHolderUntilThatFails(t *testing.T) {
 	for name, fail := range map[string]func(*fixture, sentRequest){
-		"timeout":    func(f *fixture, _ sentRequest) { f.wait(lateDelay + time.Millisecond) },
+		"idle": func(f *fixture, _ sentRequest) { f.wait(hedgeDelay + checkInterval) },
+		"overtaken": func(f *fixture, _ sentRequest) {
+			f.receiveOffer(4, 10)
+			f.deliver(f.takeRequests(4)[0])
+			f.receiveSteadily(checkInterval)
+		},
 		"disconnect": func(f *fixture, sent sentRequest) { f.runEvent(func() { f.SetConnection(sent.source, false) }) },
 		"refusal": func(f *fixture, sent sentRequest) {
 			f.runEvent(func() { f.HandleBatch(sent.source, Batch{FetchID: sent.id}) })
@@ -219,15 +227,13 @@ func TestDealingIsRequestedFromOneHolderUntilThatFails(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, pullMemberCount)
-			f.lackManyDealings()
 			f.receiveOffer(2, 9)
 			f.receiveOffer(3, 9)
 			first := f.takeRequests(2)[0]
-			f.wait(responseTimeout - lateDelay)
+			f.receiveSteadily(2 * responseTimeout)
 			f.takeRequests()
 			fail(f, first)
 			f.deliver(f.takeRequests(3)[0])
-			f.runEvent(func() { f.SetConnection(4, false) })
 			f.wait(time.Hour)
 			f.takeRequests()
 		})
@@ -240,7 +246,7 @@ func TestClaimOfSilentSourceLapsesAndItsRetriesBackOff(t *testing.T) {
 	if f.CountSources(9) != 1 || f.CountSources(8) != 0 || f.CountObtainable() != 1 {
 		t.Fatalf("%d dealings are obtainable, expected only that of dealer 9", f.CountObtainable())
 	}
-	f.wait(responseTimeout)
+	f.wait(responseTimeout + checkInterval)
 	if f.CountSources(9) != 0 || f.CountObtainable() != 0 {
 		t.Fatalf("%d dealings are obtainable after the timeout, expected 0", f.CountObtainable())
 	}
@@ -288,19 +294,47 @@ func TestDownloadWindowFollowsQueueDelay(t *testing.T) {
 	}
 }
 
-func TestOnlyLastDealingsOnIdleLinkAreHedged(t *testing.T) {
-	for _, missingCount := range []int{maxHedgedCount, maxHedgedCount + 1} {
-		f := newFixture(t, pullMemberCount)
-		f.receiveOffer(2, 9)
-		f.receiveOffer(3, 9)
-		f.receiveOffer(4, listRange(101, 99+missingCount)...)
-		f.takeRequests(2, 4)
-		f.wait(lateDelay)
-		if missingCount == maxHedgedCount {
-			f.takeRequests(3)
-		}
-		f.takeRequests()
+func TestIdleMemberHedgesOneRequestInEachCheck(t *testing.T) {
+	f := newFixture(t, pullMemberCount)
+	f.receiveOffer(2, 9)
+	f.receiveOffer(3, 10)
+	f.receiveOffer(4, 9)
+	f.receiveOffer(5, 10)
+	f.takeRequests(2, 3)
+	f.wait(hedgeDelay - time.Millisecond)
+	f.takeRequests()
+	f.wait(checkInterval)
+	f.takeRequests(4)
+	f.wait(checkInterval)
+	f.takeRequests(5)
+}
+
+func TestSourceThatSpokeLastGoesFirst(t *testing.T) {
+	f := newFixture(t, pullMemberCount)
+	f.isInactive = true
+	f.receiveOffer(2, 9)
+	f.wait(responseTimeout)
+	f.isInactive = false
+	f.receiveOffer(pullMemberCount, 9)
+	f.takeRequests(pullMemberCount)
+}
+
+func TestOwnStallIsNeitherCongestionNorTimeout(t *testing.T) {
+	f := newFixture(t, pullMemberCount)
+	f.receiveOffer(2, 9)
+	f.receiveOffer(3, 9)
+	f.takeRequests(2)
+	f.queueDelay = 2 * responseTimeout
+	f.now += f.queueDelay
+	for _, member := range listRange(11, 10+sampleCount) {
+		f.receiveOffer(member)
 	}
+	f.takeRequests()
+	if f.downloader.window.isCongested() || f.table.getExtraTime() > 0 {
+		t.Errorf("statuses that waited in the sockets gave the state %q, expected no queue", f.DescribeDownload())
+	}
+	f.wait(checkInterval)
+	f.takeRequests(3)
 }
 
 func TestDuplicatesLengthenTimeouts(t *testing.T) {
@@ -312,10 +346,14 @@ func TestDuplicatesLengthenTimeouts(t *testing.T) {
 	})
 	f.receiveOffer(2, 9)
 	f.receiveOffer(3, 9)
-	f.wait(4*responseTimeout - time.Millisecond)
+	f.wait(4*hedgeDelay - time.Millisecond)
 	f.takeRequests(2)
-	f.wait(time.Millisecond)
+	f.wait(checkInterval)
 	f.takeRequests(3)
+	f.wait(4*(responseTimeout-hedgeDelay) - checkInterval)
+	if count := f.CountSources(9); count != 2 {
+		t.Errorf("%d sources count just before the first timeout, expected 2", count)
+	}
 }
 
 func TestDealerPushesOnlyToSmallCommitteesAndLegacyPeers(t *testing.T) {
@@ -584,7 +622,6 @@ func TestFloodOfDelayedStatusesCountsAsOneSample(t *testing.T) {
 func TestFullQueuesLengthenTimeouts(t *testing.T) {
 	f := newFixture(t, pullMemberCount)
 	f.congestDownlink()
-	f.lackManyDealings()
 	f.receiveOffer(2, 9)
 	f.receiveOffer(3, 9)
 	f.wait(responseTimeout + 3*targetQueueDelay)
@@ -646,7 +683,7 @@ func FuzzEventsLeaveNoStateAfterDisconnection(fuzz *testing.F) {
 		}
 		f.wait(time.Minute)
 		d := &f.downloader
-		counts := []int{d.window.usedSize, f.uploader.window.usedSize, d.obtainableCount, d.dealerRequestCount, d.hashes.activeCount, len(d.candidates.sorted)}
+		counts := []int{d.window.usedSize, f.uploader.window.usedSize, d.obtainableCount, d.dealerRequestCount, d.hashes.activeCount, len(d.candidates.sources)}
 		if slices.Max(counts) != 0 || slices.Min(counts) != 0 || f.getWakeTime().IsArmed() {
 			t.Errorf("counts are %v and the timer is %v, expected only zeros", counts, f.getWakeTime())
 		}

@@ -12,8 +12,6 @@ const (
 	// A member waits pushTimeout for a push that another member has already received, and longer while pushes arrive through
 	// full queues.
 	pushTimeout = 100 * time.Millisecond
-	// maxHedgedCount bounds the dealings for which a member asks a second holder before the first has timed out.
-	maxHedgedCount = 16
 	// The budget for duplicates is baseDuplicateSize, and the new bytes divided by duplicateDivisor.
 	baseDuplicateSize, duplicateDivisor = 128 << 10, 8
 )
@@ -82,17 +80,9 @@ func (t *missingTable) countSpentBudgets() int {
 	return t.duplicateSize / (baseDuplicateSize + t.newSize/duplicateDivisor)
 }
 
-// canHedge reports whether so few dealings remain without even a part that a second request for each is cheap.
-func (t *missingTable) canHedge() bool {
-	return t.obtainableCount-t.partCount <= maxHedgedCount && t.countSpentBudgets() == 0
-}
-
 // canRequest permits one request at a time. From the second late one on, each permits one more, so f silent peers cost log f
 // timeouts.
-func (t *missingTable) canRequest(current attempts) bool {
-	if t.canHedge() {
-		return current.activeCount <= current.lateCount
-	}
+func (*missingTable) canRequest(current attempts) bool {
 	return current.activeCount < max(1, current.lateCount)
 }
 

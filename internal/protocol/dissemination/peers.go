@@ -53,6 +53,8 @@ type peerTable struct {
 	orderIndexes []int
 
 	congestion congestionMeter
+	// stall is the last time in which this process did not run although a check was due.
+	stall interval
 
 	output Output
 	// addressed holds the peers with a status.

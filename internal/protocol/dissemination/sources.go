@@ -1,7 +1,6 @@
 package dissemination
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -18,6 +17,8 @@ const (
 	penaltyRank     = time.Second
 	// loadRank is added for each whole transcript that a source has served.
 	loadRank = 20 * time.Millisecond
+	// The time since a source's last status counts divided by silenceDivisor, because the source may have stopped.
+	silenceDivisor = 4
 )
 
 // sourceStep is what this member does with a peer as a source of dealings.
@@ -46,7 +47,6 @@ type sourceState struct {
 	lastSize    int
 	// reportedLoad is the number of dealings that the peer says it has served.
 	reportedLoad uint32
-	rank         time.Duration
 	hasPushed    bool
 	wantedHashes hashQueue
 }
@@ -64,37 +64,59 @@ type request struct {
 	hashes  []chain.Hash
 	form    Form
 	sentAt  time.Duration
-	// size is that of the dealings, and reservedSize the part of the window that the request still holds.
-	size, reservedSize int
+	size    int
 	// isAccepted means that the source has shown that it is running, or cannot show it.
 	isAccepted bool
-	// isHedged means that a second source may be asked.
-	isHedged bool
+	// isReleased means that the request no longer holds its part of the window, and that other sources may be asked.
+	isReleased bool
 }
 
-// candidateList holds the sources that may have something to request. Those that answered fastest go first, so the load moves
-// to near members with spare capacity, on warm connections.
+// candidateList holds the sources that may have something to request.
 type candidateList struct {
 	*missingTable
-	// sorted has the best source last.
-	sorted []*peer
+	sources []*peer
 }
 
-// update ranks a source again, unless it is waiting.
-func (l *candidateList) update(p *peer, medianLatency time.Duration) {
-	l.remove(p)
-	if p.step != sourceIdle || p.held.isSubsetOf(l.excluded) {
-		return
+// add takes a source that may have become able to take a request.
+func (l *candidateList) add(p *peer) {
+	if p.step == sourceIdle && !p.held.isSubsetOf(l.excluded) {
+		p.step = sourceCandidate
+		l.sources = append(l.sources, p)
 	}
-	p.rank = l.computeRank(p, medianLatency)
-	p.step = sourceCandidate
-	index, _ := slices.BinarySearchFunc(l.sorted, p.rank, func(other *peer, rank time.Duration) int { return cmp.Compare(rank, other.rank) })
-	l.sorted = slices.Insert(l.sorted, index, p)
 }
 
+func (l *candidateList) remove(p *peer) {
+	if p.step == sourceCandidate {
+		l.sources = removeElement(l.sources, p)
+		p.step = sourceIdle
+	}
+}
+
+// takeBest returns nil if no source has anything to request. It ranks them anew, because a stored rank would favour the sources
+// that have stopped: theirs would date from before this member's latencies rose.
+func (l *candidateList) takeBest(medianLatency time.Duration) (best *peer) {
+	var bestRank time.Duration
+	l.sources = slices.DeleteFunc(l.sources, func(p *peer) bool {
+		switch rank := l.computeRank(p, medianLatency); {
+		case best != nil && rank >= bestRank:
+		case p.held.isSubsetOf(l.excluded):
+			p.step = sourceIdle
+		default:
+			best, bestRank = p, rank
+		}
+		return p.step == sourceIdle
+	})
+	if best != nil {
+		l.remove(best)
+	}
+	return best
+}
+
+// computeRank prefers the sources that answered fastest, so the load moves to near members with spare capacity, on warm connections.
 func (l *candidateList) computeRank(p *peer, medianLatency time.Duration) time.Duration {
 	memberCount := time.Duration(len(l.PeerOrder))
 	rank := time.Duration(p.penalty)*penaltyRank + time.Duration(p.reportedLoad)*loadRank/memberCount
+	rank += (l.now - p.delay.updatedAt) / silenceDivisor
 	if p.lastSize > 0 {
 		return rank + p.lastLatency
 	}
@@ -104,22 +126,4 @@ func (l *candidateList) computeRank(p *peer, medianLatency time.Duration) time.D
 	}
 	// The secret order keeps all members from choosing the same source.
 	return rank + 2*medianLatency + explorationRank + explorationRank*time.Duration(l.orderIndexes[p.member])/memberCount
-}
-
-func (l *candidateList) remove(p *peer) {
-	if p.step == sourceCandidate {
-		l.sorted = removeElement(l.sorted, p)
-		p.step = sourceIdle
-	}
-}
-
-// takeBest returns nil if there is no candidate.
-func (l *candidateList) takeBest() *peer {
-	if len(l.sorted) == 0 {
-		return nil
-	}
-	best := l.sorted[len(l.sorted)-1]
-	l.sorted = l.sorted[:len(l.sorted)-1]
-	best.step = sourceIdle
-	return best
 }

@@ -156,7 +156,7 @@ func (u *uploader) expireUploads() {
 }
 
 func (u *uploader) computeDeadline(sent *upload) time.Duration {
-	return sent.startedAt + u.window.computeTimeout(u.getSize(sent)) + u.getExtraTime()
+	return sent.startedAt + computeTransferTimeout(u.getSize(sent)) + 2*u.window.getMedianLatency() + u.getExtraTime()
 }
 
 // startUpload sends a status before the dealings. It is a sample of the delay, and shows the peer that this member is running.

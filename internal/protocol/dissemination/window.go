@@ -26,12 +26,13 @@ const (
 	longRoundTrip           = 250 * time.Millisecond
 
 	// A timeout grows by congestionTimeoutFactor times the mean queue delay, because a full queue loses packets and TCP then backs off.
-	// A sample counts up to maxMeanSample, and the mean lapses after maxMeanAge without one.
+	// The mean lapses after maxMeanAge without a sample.
 	congestionTimeoutFactor = 8
-	maxMeanSample           = 400 * time.Millisecond
 	maxMeanAge              = 2 * time.Second
 
 	sampleCount = 8
+	// maxDelaySample bounds what false timestamps add to a timeout.
+	maxDelaySample = 400 * time.Millisecond
 	// maxClockDriftRatio is the time in which two monotonic clocks may drift apart by one unit.
 	maxClockDriftRatio = 5000
 )
@@ -99,11 +100,18 @@ func (w *window) computeTarget() time.Duration {
 
 func (w *window) resize(change int) { w.size = max(w.size+change, w.minSize) }
 
-// computeTimeout returns the time in which a peer answers with size bytes. It follows this member's other transfers, so a
-// shortage that delays them all repeats none.
-func (w *window) computeTimeout(size int) time.Duration {
+// computeTransferTimeout returns the time in which a peer answers with size bytes, if neither end has a queue.
+func computeTransferTimeout(size int) time.Duration {
 	slowStartRounds := bits.Len(uint(size / initialCongestionWindow))
-	return responseTimeout + time.Duration(slowStartRounds)*longRoundTrip + 2*w.getMedianLatency()
+	return responseTimeout + time.Duration(slowStartRounds)*longRoundTrip
+}
+
+// interval is a period of monotonic time.
+type interval struct{ start, end time.Duration }
+
+// computeOverlap returns how much of the interval lies after since.
+func (i interval) computeOverlap(since time.Duration) time.Duration {
+	return max(0, i.end-max(i.start, since))
 }
 
 // congestionMeter tells a late frame from a lost one. A window reacts only to this member's own queue, but a queue in either
@@ -111,7 +119,7 @@ func (w *window) computeTimeout(size int) time.Duration {
 type congestionMeter struct{ meanDelay, updatedAt time.Duration }
 
 func (m *congestionMeter) addSample(delay, now time.Duration) {
-	m.meanDelay += (min(delay, maxMeanSample) - m.meanDelay) / (2 * sampleCount)
+	m.meanDelay += (delay - m.meanDelay) / (2 * sampleCount)
 	m.updatedAt = now
 }
 

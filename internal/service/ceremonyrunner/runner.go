@@ -50,8 +50,9 @@ type Runner struct {
 	// submitted is the last result that was queued for publication.
 	submitted *Result
 	// timer is nil before Start.
-	timer  *clock.WakeTimer
-	bodies bodyLoader
+	timer    *clock.WakeTimer
+	bodies   bodyLoader
+	phaseLog phaseLog
 }
 
 // Start lets the ceremony take part. The commit queue calls onPublish for the first phase, and after each change of the state, the phase,
@@ -169,7 +170,9 @@ func (r *Runner) handleEvent(event func(now timing.Instant) ceremony.Output) boo
 	defer r.mutex.Unlock()
 	if r.isRunning {
 		r.machine.SetCommitLatency(r.runtime.config.Queue.GetLatency())
-		r.applyOutput(event(r.readClock()))
+		now := r.readClock()
+		r.applyOutput(event(now))
+		r.logLongPhase(now.Monotonic)
 	}
 	return r.isRunning
 }

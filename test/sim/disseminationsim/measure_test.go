@@ -9,11 +9,15 @@ import (
 )
 
 var partsFlag = flag.Bool("sim.parts", true, "let members fetch parts first")
+var traceFlag = flag.Bool("sim.trace", false, "print the state of the slowest download every 200 ms")
 var measureFlag = flag.Bool("sim.measure", false, "run TestMeasure, which prints the rows of docs/dissemination.md")
 
 var (
 	thinLinks   = limitLinks(4, 1, 25, 25)
 	thinUplinks = limitLinks(4, 1, 10, fastMegabits)
+	sharedLinks = limitLinks(4, 8, 25, 25)
+	// The tunnels, the kernel and the usual steal time take the rest of a virtual machine's core.
+	virtualCores = limitCores(0.6)
 )
 
 var measuredRows = []struct {
@@ -31,10 +35,13 @@ var measuredRows = []struct {
 	{"150_closed_ports", 150, []scenario{closePorts}},
 	{"512_healthy", 512, []scenario{useRegions}},
 	{"512_thin_links", 512, []scenario{useRegions, thinLinks}},
-	{"512_thin_links_shared", 512, []scenario{useRegions, limitLinks(4, 8, 25, 25)}},
+	{"512_thin_links_shared", 512, []scenario{useRegions, sharedLinks}},
 	{"512_thin_links_far", 512, []scenario{separateAll, thinLinks}},
 	{"512_thin_links_stop", 512, []scenario{useRegions, thinLinks, stopThird(300 * time.Millisecond)}},
 	{"512_thin_links_restart", 512, []scenario{useRegions, thinLinks, restartAll}},
+	{"512_cpu", 512, []scenario{useRegions, sharedLinks, virtualCores}},
+	{"512_steal", 512, []scenario{useRegions, sharedLinks, virtualCores, stealTime}},
+	{"512_steal_stop", 512, []scenario{useRegions, sharedLinks, virtualCores, stealTime, stopThird(time.Second)}},
 	{"512_thin_uplinks", 512, []scenario{useRegions, thinUplinks}},
 	{"512_attack_silent", 512, []scenario{useRegions, thinUplinks, silentSources}},
 	{"512_attack_refusing", 512, []scenario{useRegions, thinUplinks, refusingSources}},
@@ -45,6 +52,8 @@ var measuredRows = []struct {
 	{"512_attack_greedy", 512, []scenario{useRegions, thinUplinks, greedyPeers(true)}},
 	{"512_attack_unacknowledged", 512, []scenario{useRegions, thinUplinks, greedyPeers(false)}},
 	{"1000_healthy", 1000, []scenario{useRegions}},
+	{"1000_cpu", 1000, []scenario{useRegions, virtualCores}},
+	{"1000_steal_stop", 1000, []scenario{useRegions, virtualCores, stealTime, stopThird(2 * time.Second)}},
 	{"1000_restart", 1000, []scenario{useRegions, restartAll}},
 }
 

@@ -28,7 +28,7 @@ type frame struct {
 	size    int
 }
 
-// member runs one Exchange. Its CPU takes no time.
+// member runs one Exchange.
 type member struct {
 	*simulation
 	position int
@@ -40,6 +40,7 @@ type member struct {
 	streams       []*stream
 	timer         *sim.Event
 	wakeAt        timing.Deadline
+	cpuState
 
 	isStopped bool
 	// intercept is nil for an honest member. Otherwise it takes the place of write.
@@ -48,6 +49,7 @@ type member struct {
 	// usableAt is when the last dealing arrived in any form, and completedAt when the last became whole.
 	usableAt, completedAt                                       time.Duration
 	sentSize, receivedSize, lackedSize, frameCount, closedCount int
+	trace                                                       string
 }
 
 type stream struct {
@@ -83,7 +85,10 @@ func (m *member) runEvent(event func()) {
 		return
 	}
 	now := m.Elapsed() + time.Duration(m.position)*time.Hour
-	m.exchange.SetTime(now, 0)
+	if m.wakeAt.IsDue(now) {
+		m.lag.AddSample(now, now-m.wakeAt.GetTime())
+	}
+	m.exchange.SetTime(now, m.lag.GetSustained())
 	event()
 	output := m.exchange.Advance(true)
 	for _, small := range output.Frames {
@@ -103,7 +108,7 @@ func (m *member) runEvent(event func()) {
 		m.wakeAt = wakeAt
 		m.timer.Cancel()
 		if wakeAt.IsArmed() {
-			m.timer = m.After(wakeAt.GetTime()-now, func() { m.runEvent(func() {}) })
+			m.timer = m.After(wakeAt.GetTime()-now, func() { m.queueEvent(func() {}) })
 		}
 	}
 }
@@ -124,6 +129,7 @@ func (m *member) write(recipient int, outgoing frame) {
 	outgoing.size = frameOverhead + proto.Size(outgoing.status) + len(outgoing.dealers)*(m.bodySizes[outgoing.form]+messageOverhead)
 	m.sentSize += outgoing.size
 	m.frameCount++
+	m.unpaidCost += sentFrameCost + time.Duration(outgoing.size)*sentByteCost
 	s.inTransit = append(s.inTransit, outgoing)
 	s.Write(outgoing.size)
 }
@@ -132,13 +138,19 @@ func (m *member) addDealing(dealer int) {
 	m.held[dealer] = true
 	m.completedAt = m.Elapsed()
 	if !m.hasPart[dealer] {
-		m.usableAt = m.Elapsed()
+		m.markUsable()
 	}
 	m.exchange.AddDealing(dealer)
 }
 
+func (m *member) markUsable() {
+	m.usableAt = m.Elapsed()
+	m.startCheck()
+}
+
 func (m *member) receive(sender int, incoming frame) {
 	m.receivedSize += incoming.size
+	m.unpaidCost += receivedFrameCost + time.Duration(incoming.size)*receivedByteCost
 	if incoming.status != nil {
 		if err := m.exchange.HandleStatus(sender, incoming.status); err != nil {
 			panic(err)
@@ -154,7 +166,7 @@ func (m *member) receive(sender int, incoming frame) {
 			m.lackedSize += m.bodySizes[dissemination.FormWhole]
 		case !m.hasPart[dealer]:
 			m.hasPart[dealer] = true
-			m.usableAt = m.Elapsed()
+			m.markUsable()
 			m.exchange.AddPart(dealer)
 		}
 	}
@@ -166,8 +178,8 @@ func (s *simulation) connect(a, b *member) {
 		end.Stream = s.network.NewStream(&end.sender.endpoint, &end.receiver.endpoint, transport.ReceiveTimeout, end)
 		end.sender.streams[end.receiver.position] = end
 	}
-	a.runEvent(func() { a.exchange.SetConnection(b.position, true) })
-	b.runEvent(func() { b.exchange.SetConnection(a.position, true) })
+	a.queueEvent(func() { a.exchange.SetConnection(b.position, true) })
+	b.queueEvent(func() { b.exchange.SetConnection(a.position, true) })
 }
 
 // HandleArrival implements [sim.StreamHandler].
@@ -177,7 +189,7 @@ func (s *stream) HandleArrival(size int) {
 		incoming := s.inTransit[0]
 		s.inTransit = s.inTransit[1:]
 		s.arrivedSize -= incoming.size
-		s.receiver.runEvent(func() { s.receiver.receive(s.sender.position, incoming) })
+		s.receiver.queueEvent(func() { s.receiver.receive(s.sender.position, incoming) })
 	}
 }
 

@@ -1,6 +1,7 @@
 package disseminationsim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -54,7 +55,7 @@ func newSimulation(seed uint64, memberCount int, scenarios ...scenario) *simulat
 				s.After(s.meshStart+s.DrawDuration(0, s.meshDuration), func() { s.connect(m, other) })
 			}
 		}
-		s.After(startTime+s.DrawDuration(0, 10*time.Millisecond), func() { m.runEvent(m.deal) })
+		s.After(startTime+s.DrawDuration(0, 10*time.Millisecond), func() { m.queueEvent(m.deal) })
 	}
 	return s
 }
@@ -115,6 +116,8 @@ type result struct {
 	closedCount                               int
 	// The queues of the thin links are sampled in milliseconds, until the last member has finished.
 	uplinkQueues, downlinkQueues samples
+	// trace is that of the last member to hold its parts.
+	trace string
 }
 
 func (s *simulation) run() (r result) {
@@ -131,6 +134,12 @@ func (s *simulation) run() (r result) {
 			}
 		}
 		r.isComplete = s.isComplete()
+		if *traceFlag {
+			s.recordDownloads()
+		}
+	}
+	if *traceFlag {
+		r.trace = slices.MaxFunc(s.listLive(), func(a, b *member) int { return cmp.Compare(a.usableAt, b.usableAt) }).trace
 	}
 	// Duplicates and offers that follow the last dealing count too.
 	s.RunFor(15 * time.Second)
@@ -149,11 +158,17 @@ func (s *simulation) run() (r result) {
 	return r
 }
 
+func (s *simulation) recordDownloads() {
+	for _, m := range s.members {
+		m.trace += fmt.Sprintf("\n%v: %s", s.Elapsed()-startTime, m.exchange.DescribeDownload())
+	}
+}
+
 func (r result) String() string {
 	format := func(values samples, precision int) string {
 		return fmt.Sprintf("%.*f/%.*f", precision, values.getQuantile(0.5), precision, values.getQuantile(1))
 	}
-	return fmt.Sprintf("complete %v; median/worst: %s s (fast links %s, parts %s); sent %s MB; received/lacked %s; frames %s; closed %d; queue p50/p99 up %.0f/%.0f down %.0f/%.0f ms",
+	return fmt.Sprintf("complete %v; median/worst: %s s (fast links %s, parts %s); sent %s MB; received/lacked %s; frames %s; closed %d; queue p50/p99 up %.0f/%.0f down %.0f/%.0f ms%s",
 		r.isComplete, format(r.seconds, 2), format(r.fastSeconds, 2), format(r.usableSeconds, 2), format(r.sentMegabytes, 1), format(r.receivedRatio, 2), format(r.frameCounts, 0), r.closedCount,
-		r.uplinkQueues.getQuantile(0.5), r.uplinkQueues.getQuantile(0.99), r.downlinkQueues.getQuantile(0.5), r.downlinkQueues.getQuantile(0.99))
+		r.uplinkQueues.getQuantile(0.5), r.uplinkQueues.getQuantile(0.99), r.downlinkQueues.getQuantile(0.5), r.downlinkQueues.getQuantile(0.99), r.trace)
 }
