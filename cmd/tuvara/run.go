@@ -12,6 +12,7 @@ import (
 	"github.com/tuvara-chain/tuvara"
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/system/heaptarget"
 	"github.com/tuvara-chain/tuvara/internal/system/startup"
 )
 
@@ -48,7 +49,7 @@ func (c *runCommand) runNode(ctx context.Context, logger *slog.Logger) error {
 		return err
 	}
 	raiseTimerSlack()
-	limitHeapGrowth()
+	heaptarget.Enable()
 	hasSpareProcessors := addSpareProcessors()
 	node, err := c.openNode(ctx, config)
 	if ctx.Err() != nil && errors.Is(err, context.Cause(ctx)) {

@@ -29,6 +29,15 @@ type residency struct {
 
 func (m *Message) isReleased() bool { return m.bodyKey != "" && m.Body == nil }
 
+// EstimateMissingBodySize returns the bytes of the dealings that this member still expects, from shortly before the start until the outcome.
+func (c *Ceremony) EstimateMissingBodySize() int {
+	if !c.isParticipant() || c.Certificate() != nil || !c.publisher.isStartNear() || c.guard.isExpired() {
+		return 0
+	}
+	missingCount := c.CountPrimaryDealers() - len(c.transcript.byGroup[messageGroup{kind: KindDealing}])
+	return max(0, missingCount) * c.parameters.session.DealingSize()
+}
+
 // HasReleasedBodies reports whether RestoreBodies has anything to do. Transcript and Evidence then lack the dealings' bodies.
 func (c *Ceremony) HasReleasedBodies() bool { return len(c.residency.released) > 0 }
 

@@ -20,10 +20,10 @@ const (
 )
 
 // With a burn below shortBurn the checks are the whole cost, and a batch halves them. So while dealings arrive, a job waits
-// until it has awaitedBatchSize, which a core checks in less time than the agreement takes.
+// until it has a third of them or awaitedBatchSize, which a core checks in less time than the agreement takes.
 const (
 	shortBurn        = time.Millisecond
-	awaitedBatchSize = 128
+	awaitedBatchSize = 256
 )
 
 // verification schedules the jobs and holds their results. It verifies each dealer's first dealing until the first

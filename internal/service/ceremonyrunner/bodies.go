@@ -9,6 +9,7 @@ import (
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
 	"github.com/tuvara-chain/tuvara/internal/system/clock"
+	"github.com/tuvara-chain/tuvara/internal/system/heaptarget"
 	"github.com/tuvara-chain/tuvara/internal/system/store"
 	"github.com/tuvara-chain/tuvara/internal/timing"
 	"github.com/tuvara-chain/tuvara/internal/wire"
@@ -39,10 +40,13 @@ type bodyLoader struct {
 	releaseAt    timing.Deadline
 	releaseTimer *clock.WakeTimer
 	parked       map[int][]*wire.CeremonyFrame
+	// missing is the memory for the dealings that have yet to arrive.
+	missing heaptarget.Reservation
 }
 
 // updateBodies follows each event.
 func (r *Runner) updateBodies(output ceremony.Output) {
+	r.bodies.missing.SetSize(r.machine.EstimateMissingBodySize())
 	switch loader, isUnused := &r.bodies, r.machine.CanReleaseBodies(); {
 	case r.machine.HasReleasedBodies():
 		if !isUnused {

@@ -104,6 +104,7 @@ func (r *Runner) Stop() {
 		r.setVoting(false)
 		r.timer.Stop()
 		r.bodies.releaseTimer.Stop()
+		r.bodies.missing.SetSize(0)
 		runtime.workers.removeRunner(r)
 		runtime.runners = slices.DeleteFunc(runtime.runners, func(other *Runner) bool { return other == r })
 	}
