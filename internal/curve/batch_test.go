@@ -228,3 +228,42 @@ func TestLagrangeCoefficientsInterpolateEveryPower(t *testing.T) {
 		}
 	})
 }
+
+func TestUnpackingRestoresRandomPoints(t *testing.T) {
+	points := encodePoints(generatePoints(3*2*lanes.Count + 5))
+	runInBothForms(t, func(t *testing.T) {
+		for count := range len(points)/UncompressedSize + 1 {
+			expected := points[:count*UncompressedSize]
+			packed := PackPoints(expected)
+			unpacked, err := UnpackPoints([]byte{1}, packed, count)
+			if err != nil || len(packed) != GetPackedSize(count) || !slices.Equal(unpacked, append([]byte{1}, expected...)) {
+				t.Fatalf("%d points are not restored from %d bytes: %v", count, len(packed), err)
+			}
+		}
+		count := len(points) / UncompressedSize
+		for offset := 0; offset < count/3*packedTripleSize; offset += fp.Bytes {
+			packed := PackPoints(points)
+			fp.Modulus().FillBytes(packed[offset:][:fp.Bytes])
+			if _, err := UnpackPoints(nil, packed, count); err == nil {
+				t.Fatalf("the modulus at offset %d is accepted", offset)
+			}
+		}
+	})
+}
+
+func BenchmarkPacking(b *testing.B) {
+	const count = 334
+	points := encodePoints(generatePoints(count))
+	packed := PackPoints(points)
+	b.Run("pack", func(b *testing.B) {
+		for b.Loop() {
+			PackPoints(points)
+		}
+	})
+	runInBothForms(b, func(b *testing.B) {
+		for b.Loop() {
+			_, err := UnpackPoints(nil, packed, count)
+			require.NoError(b, err)
+		}
+	})
+}

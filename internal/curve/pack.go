@@ -1,10 +1,13 @@
 package curve
 
 import (
-	"fmt"
+	"errors"
 	"slices"
+	"sync"
 
 	"github.com/consensys/gnark-crypto/ecc/bls12-381/fp"
+
+	"github.com/tuvara-chain/tuvara/internal/curve/lanes"
 )
 
 // Three uncompressed points are packed as x1, x2, x3 and y1 + y2 + y3. That saves a third of the bytes, and unpacking needs
@@ -37,46 +40,133 @@ func PackPoints(points []byte) []byte {
 
 // UnpackPoints appends the pointCount points of packed, which must have their packed size, to points. It does not check
 // that they are on the curve.
+func UnpackPoints(points, packed []byte, pointCount int) ([]byte, error) {
+	tripleCount := pointCount / 3
+	unpackTriples := elementUnpacker.unpackTriples
+	if usesLanes {
+		unpackTriples = getLaneUnpacker().unpackTriples
+	}
+	points = slices.Grow(points, pointCount*UncompressedSize)
+	end := len(points) + tripleCount*tripleSize
+	if !unpackTriples(points[len(points):end], packed[:tripleCount*packedTripleSize]) {
+		return nil, errors.New("an element of a packed triple is not below the field modulus")
+	}
+	return append(points[:end], packed[tripleCount*packedTripleSize:]...), nil
+}
+
+// encodedElements points to one integer per lane.
+type encodedElements = [lanes.Count]*[fp.Bytes]byte
+
+// unpacker computes with width elements at once.
+type unpacker[C fp.Element | lanes.Vector] struct {
+	width              int
+	subtract, multiply func(result, x, y *C)
+	invert             func(result, x *C)
+	decode             func(result *C, encoded *encodedElements) bool
+	encode             func(x *C, encoded *encodedElements)
+
+	two, four, minusFour C
+}
+
+var elementUnpacker = &unpacker[fp.Element]{
+	width: 1, subtract: g1Field.Subtract, multiply: g1Field.Multiply, invert: g1Field.Invert,
+	decode: func(result *fp.Element, encoded *encodedElements) bool {
+		return result.SetBytesCanonical(encoded[0][:]) == nil
+	},
+	encode: func(x *fp.Element, encoded *encodedElements) { *encoded[0] = x.Bytes() },
+	two:    fp.NewElement(2), four: fp.NewElement(4), minusFour: *new(fp.Element).SetInt64(-4),
+}
+
+var getLaneUnpacker = sync.OnceValue(func() *unpacker[lanes.Vector] {
+	return &unpacker[lanes.Vector]{
+		width: lanes.Count, subtract: lanes.Subtract, multiply: lanes.Multiply, decode: (*lanes.Vector).Decode, encode: (*lanes.Vector).Encode,
+		invert: func(result, x *lanes.Vector) {
+			elements := x.GetElements()
+			result.SetElements(fp.BatchInvert(elements[:]))
+		},
+		two: broadcastElement(elementUnpacker.two), four: broadcastElement(elementUnpacker.four), minusFour: broadcastElement(elementUnpacker.minusFour),
+	}
+})
+
+// tripleState holds width triples. quotient is a numerator until divideAll.
+type tripleState[C any] struct{ sum, squareDifference, quotient, denominator C }
+
+// unpackTriples fills points, and reports whether all elements are canonical. One denominator of 0 spoils all points.
 //
 // Let a, b and c be the squares of y1, y2 and y3, which the curve's equation gives, s the sum, and u = s^2 + c - a - b.
 // Squaring s - y3 = y1 + y2 twice gives y3 = (u^2 + 4 s^2 c - 4ab) / 4su. With v = s - y3, y1 = (v^2 + a - b) / 2v.
-func UnpackPoints(points, packed []byte, pointCount int) ([]byte, error) {
-	type triple struct{ sum, squareDifference, y3 fp.Element }
-	triples, denominators := make([]triple, pointCount/3), make([]fp.Element, pointCount/3)
-	curveConstant := fp.NewElement(4)
-	for position := range triples {
-		var elements [4]fp.Element
-		for index := range elements {
-			if err := elements[index].SetBytesCanonical(packed[position*packedTripleSize+index*fp.Bytes:][:fp.Bytes]); err != nil {
-				return nil, fmt.Errorf("element %d of packed triple %d is not below the field modulus", index, position)
+func (f *unpacker[C]) unpackTriples(points, packed []byte) bool {
+	tripleCount, temporaries, encoded := len(packed)/packedTripleSize, new([5]C), new(encodedElements)
+	// selectElements repeats the last triple in the lanes that are left over.
+	selectElements := func(triples []byte, position, offset int) *encodedElements {
+		for lane := range f.width {
+			encoded[lane] = (*[fp.Bytes]byte)(triples[min(position*f.width+lane, tripleCount-1)*(len(triples)/tripleCount)+offset:])
+		}
+		return encoded
+	}
+	a, b, c, u, term := &temporaries[0], &temporaries[1], &temporaries[2], &temporaries[3], &temporaries[4]
+	states := make([]tripleState[C], (tripleCount+f.width-1)/f.width)
+	for position := range states {
+		next := &states[position]
+		for index, element := range [4]*C{a, b, c, &next.sum} {
+			if !f.decode(element, selectElements(packed, position, index*fp.Bytes)) {
+				return false
 			}
 		}
-		var term, u fp.Element
-		for index := range 3 {
-			elements[index].Mul(&elements[index], term.Square(&elements[index])).Add(&elements[index], &curveConstant)
+		for _, x := range [3]*C{a, b, c} {
+			f.multiply(term, x, x)
+			f.multiply(x, x, term)
+			f.subtract(x, x, &f.minusFour)
 		}
-		a, b, c, s, next := &elements[0], &elements[1], &elements[2], &elements[3], &triples[position]
-		next.sum = *s
-		next.squareDifference.Sub(a, b)
-		u.Add(term.Square(s), c).Sub(&u, a).Sub(&u, b)
-		term.Mul(&term, c).Sub(&term, a.Mul(a, b)).Double(&term).Double(&term)
-		next.y3.Square(&u).Add(&next.y3, &term)
-		denominators[position].Mul(s, &u).Double(&denominators[position]).Double(&denominators[position])
+		f.subtract(&next.squareDifference, b, a)
+		f.multiply(term, &next.sum, &next.sum)
+		f.subtract(u, b, c)
+		f.subtract(u, term, u)
+		f.subtract(u, u, a)
+		f.multiply(term, term, c)
+		f.multiply(a, a, b)
+		f.subtract(term, a, term)
+		f.multiply(term, term, &f.four) // term = 4ab - 4 s^2 c
+		f.multiply(&next.quotient, u, u)
+		f.subtract(&next.quotient, &next.quotient, term)
+		f.multiply(&next.denominator, &next.sum, u)
 	}
-	for position, inverse := range fp.BatchInvert(denominators) {
-		next := &triples[position]
-		next.sum.Sub(&next.sum, next.y3.Mul(&next.y3, &inverse))
-		denominators[position].Double(&next.sum)
+	f.divideAll(states, &f.four, temporaries)
+	for position := range states {
+		next := &states[position]
+		f.encode(&next.quotient, selectElements(points, position, 2*UncompressedSize+fp.Bytes))
+		f.subtract(&next.denominator, &next.sum, &next.quotient)
+		f.multiply(term, &next.denominator, &next.denominator)
+		f.subtract(&next.quotient, term, &next.squareDifference)
 	}
-	for position, inverse := range fp.BatchInvert(denominators) {
-		next := &triples[position]
-		var y1, y2 fp.Element
-		y1.Square(&next.sum).Add(&y1, &next.squareDifference).Mul(&y1, &inverse)
-		for index, y := range [3]*fp.Element{&y1, y2.Sub(&next.sum, &y1), &next.y3} {
-			encodedY := y.Bytes()
-			points = append(points, packed[position*packedTripleSize+index*fp.Bytes:][:fp.Bytes]...)
-			points = append(points, encodedY[:]...)
+	f.divideAll(states, &f.two, temporaries)
+	for position := range states {
+		next := &states[position]
+		f.encode(&next.quotient, selectElements(points, position, fp.Bytes))
+		f.subtract(term, &next.denominator, &next.quotient)
+		f.encode(term, selectElements(points, position, UncompressedSize+fp.Bytes))
+	}
+	for index := range 3 * tripleCount {
+		copy(points[index*UncompressedSize:][:fp.Bytes], packed[index/3*packedTripleSize+index%3*fp.Bytes:])
+	}
+	return true
+}
+
+// divideAll divides each quotient by its denominator and by divisor, with one inversion.
+func (f *unpacker[C]) divideAll(states []tripleState[C], divisor *C, temporaries *[5]C) {
+	product, inverse := &temporaries[0], &temporaries[1]
+	for index := range states {
+		if next := &states[index]; index == 0 {
+			*product = next.denominator
+		} else {
+			f.multiply(&next.quotient, &next.quotient, product)
+			f.multiply(product, product, &next.denominator)
 		}
 	}
-	return append(points, packed[len(triples)*packedTripleSize:]...), nil
+	f.multiply(product, product, divisor)
+	f.invert(inverse, product)
+	for index := len(states) - 1; index >= 0; index-- {
+		f.multiply(&states[index].quotient, &states[index].quotient, inverse)
+		f.multiply(inverse, inverse, &states[index].denominator)
+	}
 }

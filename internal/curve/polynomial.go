@@ -48,17 +48,18 @@ func getCoefficientSize() int {
 type laneConstants struct{ one, threeHalves, four, cubeRootOfUnity lanes.Vector }
 
 var getLaneConstants = sync.OnceValue(func() *laneConstants {
-	constants := &laneConstants{}
-	broadcast := func(element fp.Element) (vector lanes.Vector) {
-		vector.SetElements(slices.Repeat([]fp.Element{element}, lanes.Count))
-		return vector
-	}
 	threeHalves := fp.NewElement(3)
 	threeHalves.Halve()
-	constants.one, constants.threeHalves, constants.four = broadcast(fp.One()), broadcast(threeHalves), broadcast(fp.NewElement(4))
-	constants.cubeRootOfUnity = broadcast(cubeRootOfUnity)
-	return constants
+	return &laneConstants{
+		one: broadcastElement(fp.One()), threeHalves: broadcastElement(threeHalves), four: broadcastElement(fp.NewElement(4)),
+		cubeRootOfUnity: broadcastElement(cubeRootOfUnity),
+	}
 })
+
+func broadcastElement(element fp.Element) (vector lanes.Vector) {
+	vector.SetElements(slices.Repeat([]fp.Element{element}, lanes.Count))
+	return vector
+}
 
 // NewPolynomial returns the zero polynomial with length coefficients.
 func NewPolynomial(length int) *Polynomial { return &Polynomial{length: length} }

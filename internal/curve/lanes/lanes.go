@@ -47,10 +47,11 @@ var constants = struct {
 	negatedInverse: 1<<limbBits - new(big.Int).ModInverse(fp.Modulus(), big.NewInt(1<<limbBits)).Uint64(),
 }
 
-// Multiplying by these converts an integer to a lane, an fp.Element to a lane, and a lane to an fp.Element.
+// Multiplying by these converts an integer or an fp.Element to a lane, and back.
 var (
 	fromIntegerFactor = broadcastPowerOfTwo(2 * radixBits)
 	fromElementFactor = broadcastPowerOfTwo(2*radixBits - 8*fp.Bytes)
+	toIntegerFactor   = broadcastPowerOfTwo(0)
 	toElementFactor   = broadcastPowerOfTwo(8 * fp.Bytes)
 )
 
@@ -141,9 +142,21 @@ func (v *Vector) SetElements(elements []fp.Element) {
 }
 
 // GetElements is the inverse of SetElements.
-func (v *Vector) GetElements() (elements [Count]fp.Element) {
+func (v *Vector) GetElements() [Count]fp.Element { return v.convertToWords(&toElementFactor) }
+
+// Encode is the inverse of Decode.
+func (v *Vector) Encode(integers *[Count]*[fp.Bytes]byte) {
+	for lane, words := range v.convertToWords(&toIntegerFactor) {
+		for index, word := range words {
+			binary.BigEndian.PutUint64(integers[lane][fp.Bytes-8*(index+1):], word)
+		}
+	}
+}
+
+// convertToWords returns the reduced words of v * factor.
+func (v *Vector) convertToWords(factor *Vector) (elements [Count]fp.Element) {
 	var converted Vector
-	Multiply(&converted, v, &toElementFactor)
+	Multiply(&converted, v, factor)
 	for lane := range elements {
 		words := converted.getWords(lane)
 		modulus.Add((*montgomery.Element)(&elements[lane]), &words, &montgomery.Element{}) // It reduces a sum below 2p.
