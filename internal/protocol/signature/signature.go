@@ -1,13 +1,12 @@
-// Package signature checks several Ed25519 signatures of one key in 60% of the time of crypto/ed25519.
+// Package signature checks several Ed25519 signatures of one key in 45% of the time of crypto/ed25519.
 //
 // Every verdict is that of [ed25519.Verify], also for keys and signatures with a torsion component or a non-canonical encoding,
 // because a chain checks the same signatures with that function. Both compute [S]B - [k]A for the same integers S and k, and
 // compare its encoding with R. This package only splits those integers into limbs, whose base points it computes in advance, and
-// so needs an eighth of the doublings. The point arithmetic is that of the library from which the standard one is copied.
+// so needs an eighth of the doublings. The field arithmetic is that of the library from which the standard one is copied.
 package signature
 
 import (
-	"bytes"
 	"crypto/ed25519"
 	"crypto/sha512"
 	"encoding/binary"
@@ -19,39 +18,34 @@ import (
 const (
 	limbCount = 8
 	limbBits  = 32
-	// A width of w takes 2^(w-2) points of 160 bytes per limb, and one addition per w+1 bits. So a Key has 2.5 kB.
-	keyWidth       = 3
+	// A width of w takes 2^(w-2) points of 120 bytes per limb, and one addition per w+1 bits. So a Key has 3.8 kB.
+	keyWidth       = 4
 	generatorWidth = 8
 )
 
 // table holds, for each limb i, the odd multiples of [2^(limbBits*i)]P below 2^(width-1).
 type table struct {
 	width  int
-	points []edwards25519.Point
+	points []tablePoint
 }
 
 var getGeneratorTable = sync.OnceValue(func() table { return newTable(edwards25519.NewGeneratorPoint(), generatorWidth) })
 
 // newTable overwrites base.
 func newTable(base *edwards25519.Point, width int) table {
-	t := table{width: width, points: make([]edwards25519.Point, limbCount<<(width-2))}
+	points := make([]edwards25519.Point, 0, limbCount<<(width-2))
 	for limb := range limbCount {
-		multiples := t.getMultiples(limb)
-		multiples[0].Set(base)
+		multiple := *base
+		points = append(points, multiple)
 		base.Double(base)
-		for index := 1; index < len(multiples); index++ {
-			multiples[index].Add(&multiples[index-1], base)
+		for range 1<<(width-2) - 1 {
+			points = append(points, *multiple.Add(&multiple, base))
 		}
 		for bit := 1; bit < limbBits && limb < limbCount-1; bit++ {
 			base.Double(base)
 		}
 	}
-	return t
-}
-
-func (t table) getMultiples(limb int) []edwards25519.Point {
-	count := len(t.points) / limbCount
-	return t.points[limb*count:][:count]
+	return table{width: width, points: convertPoints(points)}
 }
 
 // digits are those of a scalar's limbs in non-adjacent form, by bit. The last row holds the limbs' carries.
@@ -74,12 +68,10 @@ func (t table) recodeScalar(scalar *edwards25519.Scalar) (recoded digits) {
 	return recoded
 }
 
-func (t table) addDigits(sum *edwards25519.Point, row [limbCount]int8) {
+func (t table) addDigits(sum *accumulator, row [limbCount]int8) {
 	for limb, digit := range row {
-		if digit > 0 {
-			sum.Add(sum, &t.getMultiples(limb)[digit/2])
-		} else if digit < 0 {
-			sum.Subtract(sum, &t.getMultiples(limb)[-digit/2])
+		if digit != 0 {
+			sum.addPoint(&t.points[limb<<(t.width-2)+int(max(digit, -digit))/2], digit < 0)
 		}
 	}
 }
@@ -91,7 +83,7 @@ type Key struct {
 	negated table
 }
 
-// NewKey takes three quarters of the time of one call of [ed25519.Verify].
+// NewKey takes about the time of one call of [ed25519.Verify].
 func NewKey(encoded [ed25519.PublicKeySize]byte) *Key {
 	key := &Key{encoded: encoded}
 	if point, err := new(edwards25519.Point).SetBytes(encoded[:]); err == nil {
@@ -113,12 +105,12 @@ func (k *Key) Verify(message []byte, signature [ed25519.SignatureSize]byte) bool
 	hash.Write(message)
 	challenge, _ := edwards25519.NewScalar().SetUniformBytes(hash.Sum(make([]byte, 0, sha512.Size))) // Fails only for another size.
 
-	generator, sum := getGeneratorTable(), edwards25519.NewIdentityPoint()
+	generator, sum := getGeneratorTable(), newAccumulator()
 	responseDigits, challengeDigits := generator.recodeScalar(response), k.negated.recodeScalar(challenge)
 	for bit := limbBits; bit >= 0; bit-- {
-		sum.Double(sum)
-		generator.addDigits(sum, responseDigits[bit])
-		k.negated.addDigits(sum, challengeDigits[bit])
+		sum.double()
+		generator.addDigits(&sum, responseDigits[bit])
+		k.negated.addDigits(&sum, challengeDigits[bit])
 	}
-	return bytes.Equal(sum.Bytes(), commitment)
+	return sum.encodePoint() == [32]byte(commitment)
 }
