@@ -41,9 +41,12 @@ func (c *Ceremony) EstimateMissingBodySize() int {
 // HasReleasedBodies reports whether RestoreBodies has anything to do. Transcript and Evidence then lack the dealings' bodies.
 func (c *Ceremony) HasReleasedBodies() bool { return len(c.residency.released) > 0 }
 
+// HasEvidence reports whether Evidence has any item, which may need a dealing's body.
+func (c *Ceremony) HasEvidence() bool { return len(c.transcript.evidence) > 0 }
+
 // CanReleaseBodies reports whether the ceremony has no use for the dealings' bodies.
 func (c *Ceremony) CanReleaseBodies() bool {
-	return c.State() == api.StateSucceeded && len(c.transcript.evidence) == 0 && len(c.residency.transfers) == 0
+	return c.State() == api.StateSucceeded && !c.HasEvidence() && len(c.residency.transfers) == 0
 }
 
 // CanOmitBodies predicts CanReleaseBodies from the records with ResultPrefix. New then accepts a nil Value for the records

@@ -67,7 +67,7 @@ func (r *Runner) describeDemand() demand {
 
 // ListEvidence returns the proofs of misbehaviour. Pruning keeps them.
 func (r *Runner) ListEvidence(ctx context.Context) ([]api.Evidence, error) {
-	return exportSynced(ctx, r, r.machine.Evidence, func() bool { return !r.machine.CanReleaseBodies() })
+	return exportSynced(ctx, r, r.machine.Evidence, r.machine.HasEvidence)
 }
 
 // ListTranscript returns every signed message that the ceremony holds.

@@ -2,7 +2,6 @@ package epochs
 
 import (
 	"bytes"
-	"errors"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -100,12 +99,11 @@ func TestHolderWithDamagedDealingsListsItsEvidence(t *testing.T) {
 		}
 		requireValue(late.Announce(announcement))
 		advanceClock(time.Minute)
-		var violation error
 		for _, holder := range holders {
-			_, err := holder.ListEvidence(t.Context(), 1)
-			violation = errors.Join(violation, err)
+			if evidence, err := holder.ListEvidence(t.Context(), 1); err != nil || len(evidence) > 0 {
+				t.Errorf("a holder has the evidence %v and the error %v, expected neither", evidence, err)
+			}
 		}
-		require.KnownBug(t, "transcripts-1", violation)
 	})
 }
 
