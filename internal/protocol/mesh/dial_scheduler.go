@@ -98,6 +98,8 @@ func (s *dialScheduler) resizeBudget(now time.Duration, peerCount int) {
 	s.budget.AllowN(budgetTime, min(usedCount, capacity))
 }
 
+func (s *dialScheduler) refundToken(now time.Duration) { s.budget.AllowN(time.Unix(0, 0).Add(now), -1) }
+
 // selectDials returns the peers to dial now, and when to ask again.
 func (s *dialScheduler) selectDials(now time.Duration, peers []*peerState) (due []*peerState, wakeAt timing.Deadline) {
 	// The samples of a past overload must not delay later fallback dials.

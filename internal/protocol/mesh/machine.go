@@ -41,7 +41,7 @@ type Output struct {
 	CancelledDials []chain.ValidatorID
 	// Closed connections need not be reported to HandleDisconnection.
 	Closed []Connection
-	// Dials end in HandleConnection or HandleDialFailure. They are transient unless Machine.IsExpected.
+	// Dials end in HandleConnection, HandleMissingAddress or HandleDialFailure. They are transient unless Machine.IsExpected.
 	Dials []chain.ValidatorID
 	// Activated connections now carry their peer's frames.
 	Activated []Connection
@@ -208,8 +208,17 @@ func (m *Machine) HandleConnection(now time.Duration, connection Connection) Out
 	return m.finishEvent(now)
 }
 
-// HandleDialFailure takes the failure of the dial in progress. isUnreachable is false if the peer has no address or its
-// host refused the connection, neither of which suggests a partition.
+// HandleMissingAddress ends the dial in progress to a peer without an address. That dial has sent nothing, so it returns its
+// token: a node with an empty address table needs the whole budget once the records arrive.
+func (m *Machine) HandleMissingAddress(now time.Duration, id chain.ValidatorID) Output {
+	if peer := m.peersByID[id]; peer != nil && peer.isDialing {
+		m.scheduler.refundToken(now)
+	}
+	return m.HandleDialFailure(now, id, false)
+}
+
+// HandleDialFailure takes the failure of the dial in progress. isUnreachable is false if the peer's host refused the
+// connection, which does not suggest a partition.
 func (m *Machine) HandleDialFailure(now time.Duration, id chain.ValidatorID, isUnreachable bool) Output {
 	if peer := m.peersByID[id]; peer != nil && peer.isDialing {
 		peer.isDialing = false

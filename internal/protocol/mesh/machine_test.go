@@ -66,6 +66,26 @@ func TestDialBudgetLimitsRateAndStarvesNoPeer(t *testing.T) {
 	}
 }
 
+func TestDialsWithoutAddressLeaveBudgetUnused(t *testing.T) {
+	ids := makeIDs(DialBurst)
+	machine, now := newTestMachine(), testStartTime
+	failDials := func(output Output) {
+		for pending := output.Dials; len(pending) > 0; pending = pending[1:] {
+			pending = append(pending, machine.HandleMissingAddress(now, pending[0]).Dials...)
+		}
+	}
+	failDials(machine.SetPeers(now, ids))
+	failDials(machine.RedialPeers(now, ids))
+	now += MinRedialInterval
+	for _, id := range ids[1:] {
+		isDialed := slices.Contains(machine.HandleAddressChange(now, id).Dials, id)
+		if IsPreferredDialer(ids[0], id) && !isDialed {
+			t.Fatalf("the first address of %s started no dial", id)
+		}
+		machine.HandleConnection(now, Connection{Peer: id, Outbound: isDialed})
+	}
+}
+
 func TestReconnectingPeerCannotPostponeFallbackDial(t *testing.T) {
 	peers := slices.DeleteFunc(makeIDs(200)[1:], func(id chain.ValidatorID) bool { return IsPreferredDialer(chain.ValidatorID{}, id) })
 	machine, now := newTestMachine(), testStartTime

@@ -226,8 +226,8 @@ func (s *Service) cancelDial(peer chain.ValidatorID) {
 }
 
 func (s *Service) dialPeer(ctx context.Context, kind transport.Kind, peer chain.ValidatorID) {
-	isUnreachable := false
-	if addresses := s.config.Addresses(peer); len(addresses) > 0 {
+	addresses, isUnreachable := s.config.Addresses(peer), false
+	if len(addresses) > 0 {
 		s.dialCount.Add(1)
 		conn, err := s.config.Transport.Dial(ctx, kind, peer, addresses)
 		if err == nil {
@@ -244,6 +244,9 @@ func (s *Service) dialPeer(ctx context.Context, kind transport.Kind, peer chain.
 			return s.machine.HandleTimer(now)
 		}
 		s.cancelDial(peer)
+		if len(addresses) == 0 {
+			return s.machine.HandleMissingAddress(now, peer)
+		}
 		return s.machine.HandleDialFailure(now, peer, isUnreachable)
 	})
 }

@@ -26,6 +26,7 @@ func (p *process) startDial(peer chain.ValidatorID) {
 		p.scheduleTask(0, func() { d.fail("no address") })
 		return
 	}
+	p.checkDialBudget(peer)
 	c.counters["dial"]++
 	d.runRoundTrip(0, func(server *process) {
 		if !server.isRunning {
@@ -79,6 +80,10 @@ func (d *dial) fail(reason string) {
 	if p := d.dialer; p.dials[d.peer] == d {
 		p.cluster.counters[reason]++
 		delete(p.dials, d.peer)
-		p.applyOutput(p.machine.HandleDialFailure(p.cluster.Elapsed(), d.peer, reason != "no address" && reason != "connection refused"))
+		if reason == "no address" {
+			p.applyOutput(p.machine.HandleMissingAddress(p.cluster.Elapsed(), d.peer))
+			return
+		}
+		p.applyOutput(p.machine.HandleDialFailure(p.cluster.Elapsed(), d.peer, reason != "connection refused"))
 	}
 }

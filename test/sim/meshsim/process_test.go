@@ -167,12 +167,17 @@ func (p *process) setTimer(wakeAt timing.Deadline) {
 }
 
 func (p *process) checkDial(id chain.ValidatorID) {
-	const dialCost = time.Second / mesh.DialsPerSecond
 	c := p.cluster
 	if !p.needsPeer(id) || p.dials[id] != nil || p.activeSockets[id] != nil {
 		c.reportViolation("dials %s, which is unexpected, being dialed or connected", p, id)
 	}
 	p.dialCount++
+}
+
+// checkDialBudget takes each dial that sends a packet.
+func (p *process) checkDialBudget(id chain.ValidatorID) {
+	const dialCost = time.Second / mesh.DialsPerSecond
+	c := p.cluster
 	usedBudget := max(0, p.budgetRefilledAt.Sub(c.Now())) + dialCost
 	p.budgetRefilledAt = c.Now().Add(usedBudget)
 	if usedBudget > time.Duration(max(mesh.DialBurst, 2*len(p.peers)-mesh.DialBurst)+1)*dialCost {

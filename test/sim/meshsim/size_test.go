@@ -40,6 +40,21 @@ func BenchmarkFullSize(b *testing.B) {
 		c.maxAnnouncementDelay = 200 * time.Millisecond
 		c.setCommittees(c.validators)
 	})
+	// The nodes start with empty address tables, just before the redial that precedes ceremony_start.
+	runScenario("cold without addresses", func(c *cluster) {
+		c.maxAnnouncementDelay, c.maxGossipDelay = 200*time.Millisecond, 2*time.Second
+		c.setCommittees(c.validators)
+		for _, v := range c.validators {
+			clear(v.process.records)
+		}
+		c.RunFor(time.Second)
+		for _, v := range c.validators {
+			v.process.applyOutput(v.process.machine.RedialPeers(c.Elapsed(), v.process.peers))
+			for _, owner := range c.validators {
+				c.deliverRecord(v.process, owner)
+			}
+		}
+	})
 	for _, startSpread := range []time.Duration{300 * time.Millisecond, time.Second, 3 * time.Second} {
 		runScenario(fmt.Sprintf("restart over %s", startSpread), func(c *cluster) {
 			c.committees = [][]*validator{c.validators}
