@@ -35,6 +35,8 @@ const (
 	// The first epoch is clock-paced, because no round could start it. It starts at its deadline.
 	baseCeremonyTimeout      = 5 * time.Second
 	ceremonyTimeoutPerMember = 15 * time.Millisecond
+	// leadTimeDialLimit is the number of peers that dial at a time, except after a restart.
+	leadTimeDialLimit = 8
 	// settleTime follows the first epoch's start, so that the handover does not pay for it.
 	settleTime = 2 * time.Second
 )
@@ -46,7 +48,8 @@ type options struct {
 	blockInterval            time.Duration
 	commandPrefix            string
 	profileDirectory         string
-	restarts, polls          bool
+	restart                  restartMoment
+	polls                    bool
 }
 
 // cost is what the member spent from an announcement to its key.
@@ -69,12 +72,12 @@ func main() {
 	flag.UintVar(&o.protocolVersion, "version", chain.ProtocolVersion3, "protocol version, 2 or 3")
 	flag.StringVar(&o.dealers, "dealers", "", "'threshold' selects threshold dealers")
 	flag.StringVar(&o.profileDirectory, "profile", "", "existing directory for the member's CPU and heap profiles of the handover")
-	flag.BoolVar(&o.restarts, "restart", false, "kill the member at its first vote of the handover, empty its page cache, and measure from its restart")
+	flag.Var(&o.restart, "restart", "kill the member before its 'dealing' or at its first 'vote' of the handover, empty its page cache, and measure from its restart")
 	flag.BoolVar(&o.polls, "poll", false, "request the status, the health and the metrics during the handover, and print the slowest replies")
 	flag.DurationVar(&o.blockInterval, "block-interval", 0, "time between rounds during the handover, or 0 for none")
 	flag.Parse()
 	if flag.NArg() == 0 || o.memberCount < chain.MinCommitteeSize || o.silentCount < 0 || o.silentCount > (o.memberCount-1)/3 {
-		log.Fatal("usage: member [-members N] [-silent 0..(N-1)/3] [-version V] [-dealers threshold] [-block-interval D] [-prefix COMMAND] [-profile DIRECTORY] [-restart] [-poll] TUVARA_EXECUTABLE...")
+		log.Fatal("usage: member [-members N] [-silent 0..(N-1)/3] [-version V] [-dealers threshold] [-block-interval D] [-prefix COMMAND] [-profile DIRECTORY] [-restart dealing|vote] [-poll] TUVARA_EXECUTABLE...")
 	}
 	for _, binary := range flag.Args() {
 		first, handover, err := measureMember(binary, o)
@@ -168,7 +171,8 @@ func (b *benchmark) runHandover(ctx context.Context) (handover cost, err error) 
 		profiles.Go(func() error { return b.saveProfile(ctx, api.ProfileCPU, 2*b.computeLeadTime()) })
 	}
 	plan := epochPlan{number: 2, timeout: chain.DefaultCeremonyTimeout, period: chain.ChainPaced, silentCount: b.silentCount}
-	if b.restarts {
+	plan.restart = b.restart
+	if b.restart == restartAtVote {
 		plan.withheld = make(chan ceremony.Message, 1)
 		plan.onVote = withholdFirstVote(plan.withheld)
 	}
@@ -206,6 +210,7 @@ type epochPlan struct {
 	timeout     time.Duration
 	period      chain.BeaconPeriod
 	silentCount int
+	restart     restartMoment
 	// onVote passes withheld the vote at which the member restarts. Both may be nil.
 	onVote   func(ceremony.Message) bool
 	withheld chan ceremony.Message
@@ -237,18 +242,21 @@ func (b *benchmark) runEpoch(ctx context.Context, plan epochPlan) (cost, error) 
 	b.processes.ResetPeakMemory(b.member)
 	before, beforeErr := b.readCPUSeconds()
 	_, announceErr := b.client.AnnounceEpoch(ctx, announcement)
-	if err := errors.Join(beforeErr, announceErr, b.connectPeers(ctx, scripts)); err != nil {
+	if err := errors.Join(beforeErr, announceErr, b.connectPeers(ctx, scripts, leadTimeDialLimit)); err != nil {
 		return cost{}, err
 	}
 	result := cost{announcement: announcement, origin: start}
-	if plan.withheld != nil {
+	if plan.restart != "" {
 		before = 0
-		if result, err = b.restartMember(ctx, scripts, plan.withheld); err != nil {
+		if result, err = b.restartMember(ctx, scripts, plan); err != nil {
 			return cost{}, err
 		}
 	}
 	if err := b.waitForKey(ctx, plan.number); err != nil {
 		return cost{}, fmt.Errorf("epoch %d: %w", plan.number, err)
+	}
+	if plan.restart == restartBeforeDealing {
+		result.details += scripts[0].deliveries.describe(result.origin)
 	}
 	after, afterErr := b.readCPUSeconds()
 	result.cpuSeconds, result.peakMemoryBytes = after-before, b.processes.ReadPeakMemory(b.member)

@@ -86,9 +86,9 @@ func (b *benchmark) preparePeers(announcement *chain.Announcement, members []man
 }
 
 // connectPeers connects those peers to the real member that have no connection. They run until ctx ends.
-func (b *benchmark) connectPeers(ctx context.Context, scripts []*script) error {
+func (b *benchmark) connectPeers(ctx context.Context, scripts []*script, dialLimit int) error {
 	var dials errgroup.Group
-	dials.SetLimit(8)
+	dials.SetLimit(dialLimit)
 	for _, current := range scripts {
 		dials.Go(func() error {
 			if current.conn.Load() != nil {

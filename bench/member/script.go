@@ -19,7 +19,8 @@ type scriptedCeremony struct {
 	// member is the position of the real member.
 	member, memberCount, dealingSize int
 	// onVote may be nil. It gets each message that the member signs apart from its dealing, and returns whether peers copy it.
-	onVote func(ceremony.Message) bool
+	onVote     func(ceremony.Message) bool
+	deliveries deliveryLog
 }
 
 // script is one peer's part in one ceremony. It signs whatever the real member signs, checks nothing, and has an empty
@@ -141,6 +142,7 @@ func (s *script) handleBatch(batch *wire.MessageBatch) error {
 	for _, message := range messages {
 		if message.Kind == ceremony.KindDealing {
 			dealingCount++
+			s.deliveries.recordDelivery()
 			s.exchange.AddDealing(message.Author)
 		} else if message.Author == s.member && (s.onVote == nil || s.onVote(*message)) {
 			votes = append(votes, message)
