@@ -2,6 +2,7 @@ package tuvara
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"slices"
 	"time"
@@ -11,6 +12,22 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/service/meshservice"
 	"github.com/tuvara-chain/tuvara/internal/system/transport"
 )
+
+// maxResumeTime bounds how long a slow disk keeps a starting node from its peers, and so from signing rounds.
+const maxResumeTime = 5 * time.Second
+
+// deferUntilResumed keeps a service from running before the stored ceremonies do. The other members wait for the dealing of
+// a connected member, and a committee's handshakes would take the CPU from the load that precedes it.
+func (n *Node) deferUntilResumed(run func(context.Context) error) func(context.Context) error {
+	return func(ctx context.Context) error {
+		select {
+		case <-n.epochs.GetResumed():
+		case <-time.After(maxResumeTime):
+		case <-ctx.Done():
+		}
+		return run(ctx)
+	}
+}
 
 func (n *Node) openTransport() (err error) {
 	var proxy *transport.Proxy
@@ -36,7 +53,7 @@ func (n *Node) openTransport() (err error) {
 		return fmt.Errorf("Config.ListenAddress (--listen) %q: %w", n.config.ListenAddress, err)
 	}
 	n.releases = append(n.releases, n.transport.Close)
-	n.services = append(n.services, n.transport.Run)
+	n.services = append(n.services, n.deferUntilResumed(n.transport.Run))
 	return nil
 }
 
@@ -55,7 +72,7 @@ func (n *Node) openMesh() error {
 		Clock:            n.clock,
 		Logger:           n.config.Logger,
 	})
-	n.services = append(n.services, n.mesh.Run, ceremonyEvents.Run)
+	n.services = append(n.services, n.deferUntilResumed(n.mesh.Run), ceremonyEvents.Run)
 	return nil
 }
 

@@ -75,7 +75,9 @@ type Manager struct {
 	close    func() error
 	// opened is closed when the epochs of the plan are in memory, and closed after the last commit.
 	opened, closed chan struct{}
-	goroutines     sync.WaitGroup
+	// resumed is the result of GetResumed.
+	resumed    chan struct{}
+	goroutines sync.WaitGroup
 
 	commands, notifications *serialQueue
 	deferred                *deferredFrames
@@ -97,7 +99,7 @@ func Open(config Config) (*Manager, error) {
 		config: config, network: config.Ceremonies.Network,
 		catalog: catalog{store: config.Store, network: config.Ceremonies.Network},
 		queue:   commitqueue.New(config.Ceremonies.Clock, config.Store.Write),
-		opened:  make(chan struct{}), closed: make(chan struct{}),
+		opened:  make(chan struct{}), closed: make(chan struct{}), resumed: make(chan struct{}),
 		commands: newSerialQueue(), notifications: newSerialQueue(), deferred: newDeferredFrames(),
 		slots: map[uint64]*runnerSlot{}, replies: map[lifecycle.RequestKey]*pendingReply{},
 	}
@@ -134,6 +136,7 @@ func (m *Manager) Run(ctx context.Context) error {
 	defer context.AfterFunc(ctx, func() { m.stop(errStopped) })()
 	m.runtime.MarkRunning()
 	m.handleEvent(m.machine.HandleRun)
+	m.watchResumption()
 	ticks := newSignal()
 	timer := m.config.Ceremonies.Clock.AfterFunc(0, ticks.send)
 	defer timer.Stop()

@@ -2,6 +2,8 @@ package epochs
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/tuvara-chain/tuvara/internal/protocol/lifecycle"
 	"github.com/tuvara-chain/tuvara/internal/service/ceremonyrunner"
@@ -34,6 +36,28 @@ func (m *Manager) findLoadedSlot(number uint64) *runnerSlot {
 		return slot
 	}
 	return nil
+}
+
+// GetResumed returns a channel that is closed once the ceremonies that Run found have started, and what they signed is on disk.
+func (m *Manager) GetResumed() <-chan struct{} { return m.resumed }
+
+func (m *Manager) watchResumption() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.lifetime.Err() != nil {
+		return
+	}
+	slots := slices.Collect(maps.Values(m.slots))
+	m.goroutines.Go(func() {
+		for _, slot := range slots {
+			select {
+			case <-slot.settled:
+			case <-m.lifetime.Done():
+				return
+			}
+		}
+		m.queue.Submit(nil, false, func() { close(m.resumed) })
+	})
 }
 
 // submitCommand requires the mutex.

@@ -39,3 +39,24 @@ func TestStalledCommitDoesNotPostponeLaterRetries(t *testing.T) {
 		expectState(t, absent, 1, api.StateSucceeded)
 	})
 }
+
+func TestResumptionWaitsUntilOverdueDealingIsOnDisk(t *testing.T) {
+	runWithNetwork(t, func(t *testing.T, network *testNetwork) {
+		node := network.nodes[0]
+		announceTo(network.nodes[:1], network.newAnnouncement(1))
+		node.stop()
+		advanceClock(2 * time.Second)
+		unblock := node.blockWrites()
+		network.restartNode(node)
+		select {
+		case <-node.GetResumed():
+			t.Error("GetResumed is closed before the dealing's commit")
+		default:
+		}
+		unblock()
+		<-node.GetResumed()
+		if phase := expectState(t, node, 1, api.StateRunning).Status.Phase; phase != api.PhaseCatchingUp {
+			t.Errorf("the phase is %s after the resumption, expected %s", phase, api.PhaseCatchingUp)
+		}
+	})
+}
