@@ -74,6 +74,7 @@ func (t *Transport) serveHandshake(ctx context.Context, raw net.Conn) error {
 		GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 			config, err := t.admitClient(hello, &info)
 			if errors.Is(err, errBudgetExhausted) {
+				socket.permit.release()
 				select {
 				case <-time.After(rateRefusalDelay):
 				case <-ctx.Done():
@@ -82,7 +83,9 @@ func (t *Transport) serveHandshake(ctx context.Context, raw net.Conn) error {
 			return config, err
 		},
 	})
-	if err := stream.HandshakeContext(ctx); err != nil {
+	err := stream.HandshakeContext(ctx)
+	socket.permit.release()
+	if err != nil {
 		return err
 	}
 	t.chargeLink(info.Peer, budget.ConnectionCost)

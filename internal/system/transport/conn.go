@@ -63,6 +63,8 @@ type Conn struct {
 	sendState sendState
 	// unsentSize is the number of bytes that are not yet encrypted.
 	unsentSize atomic.Int64
+	// backlogNumber is Transport.backlogCount when unsentSize last rose above BacklogSize.
+	backlogNumber atomic.Uint64
 }
 
 func (t *Transport) newConn(socket *socket, stream *tls.Conn, info ConnInfo) (*Conn, error) {

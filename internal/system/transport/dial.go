@@ -136,7 +136,10 @@ func (d *peerDial) runHandshake(ctx context.Context, raw net.Conn, address strin
 	}
 	socket := t.newSocket(raw)
 	stream := tls.Client(socket, config)
-	if err := stream.Handshake(); err != nil {
+	socket.permit.acquire()
+	err := stream.Handshake()
+	socket.permit.release()
+	if err != nil {
 		raw.Close()
 		return nil, explainHandshakeError(ctx, err)
 	}

@@ -13,7 +13,6 @@ const (
 	MonitorInterval      = monitorInterval
 	LargeFrameSlotCount  = largeFrameSlotCount
 	MaxTotalExcess       = maxTotalExcess
-	ReservedQueueSize    = reservedQueueSize
 	FlushTimeout         = flushTimeout
 )
 

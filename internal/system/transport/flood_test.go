@@ -97,7 +97,7 @@ func TestSlowReadersShareOneBacklogLimit(t *testing.T) {
 			_, inbound := connectNodes(t, startNode(t, network, index), server, server.Address())
 			inbound.Send(transport.PriorityBulk, payload)
 		}
-		limit := 1 + transport.MaxTotalExcess/(len(payload)-transport.ReservedQueueSize)
+		limit := 1 + transport.MaxTotalExcess/(len(payload)-transport.BacklogSize)
 		if count := server.Stats().ConnectionCount; count != limit {
 			t.Errorf("%d connections are open, expected %d", count, limit)
 		}
@@ -128,6 +128,28 @@ func TestRepliesToManySlowPeersCloseNoConnection(t *testing.T) {
 		if count := server.Stats().ConnectionCount; count != peerCount {
 			t.Errorf("%d connections are open, expected %d", count, peerCount)
 		}
+	})
+}
+
+// Each unread reply is smaller than the honest peer's.
+func TestUnreadRepliesAreBoundedAndSpareNewestBacklog(t *testing.T) {
+	runOnVirtualNetwork(t, func(t *testing.T, network *transporttest.Network) {
+		const replySize = transport.LargeFrameSize - 1
+		const limit = transport.MaxTotalExcess / (replySize - transport.BacklogSize)
+		server, reply := startNode(t, network, spareHostIndex), make([]byte, replySize)
+		receiver, sender := connectNodes(t, startNode(t, network, floodingPeerCount), server, server.Address())
+		for index := range floodingPeerCount {
+			flooder := startNode(t, network, index)
+			for range 1 + 2*limit/floodingPeerCount {
+				_, inbound := connectNodes(t, flooder, server, server.Address())
+				inbound.Send(transport.PriorityBulk, reply)
+			}
+		}
+		sender.Send(transport.PriorityBulk, []byte(largePayload))
+		if count := server.Stats().ConnectionCount; count > 1+limit {
+			t.Errorf("%d connections are open, expected at most %d", count, 1+limit)
+		}
+		expectFrame(t, receiver, largePayload)
 	})
 }
 

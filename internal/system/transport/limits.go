@@ -15,10 +15,8 @@ const (
 	largeFrameSlotCount = 4
 	// BacklogSize is the unsent size above which a connection is backlogged.
 	BacklogSize = 128 << 10
-	// reservedQueueSize is what a connection holds if it gets a reply just before it is backlogged. An honest peer on a slow
-	// path reaches it, so only the unsent bytes above it count against maxTotalExcess, the limit over all connections.
-	reservedQueueSize = BacklogSize + LargeFrameSize
-	maxTotalExcess    = 32 << 20
+	// maxTotalExcess limits the unsent bytes above BacklogSize over all connections. It holds about 100 of the largest replies.
+	maxTotalExcess = 48 << 20
 )
 
 // Failure detection.

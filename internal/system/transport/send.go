@@ -54,26 +54,32 @@ func (c *Conn) closeWithWarning(cause error) {
 func (t *Transport) IsBacklogged(peer chain.ValidatorID) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return slices.ContainsFunc(t.connections[peer], func(conn *Conn) bool { return conn.unsentSize.Load() > BacklogSize })
+	return slices.ContainsFunc(t.connections[peer], (*Conn).isBacklogged)
 }
 
-// limitTotalBacklog closes the connection with the largest backlog if the sum exceeds maxTotalExcess.
+// limitTotalBacklog closes the connection that has been backlogged the longest, while the sum exceeds maxTotalExcess. Sizes
+// do not tell an honest peer's reply from a malicious one's, but the honest peer reads it.
 func (t *Transport) limitTotalBacklog() {
-	total := t.totalExcess.Load()
-	if total <= maxTotalExcess {
-		return
-	}
-	if connections := t.listConnections(); len(connections) > 0 {
-		largest := slices.MaxFunc(connections, func(a, b *Conn) int { return cmp.Compare(a.unsentSize.Load(), b.unsentSize.Load()) })
-		largest.closeWithWarning(fmt.Errorf("%w: all queues have %d bytes above their reserves, limit is %d", ErrQueueFull, total, maxTotalExcess))
+	for total := t.totalExcess.Load(); total > maxTotalExcess; total = t.totalExcess.Load() {
+		backlogged := slices.DeleteFunc(t.listConnections(), func(conn *Conn) bool { return !conn.isBacklogged() })
+		if len(backlogged) == 0 {
+			return
+		}
+		oldest := slices.MinFunc(backlogged, func(a, b *Conn) int { return cmp.Compare(a.backlogNumber.Load(), b.backlogNumber.Load()) })
+		oldest.closeWithWarning(fmt.Errorf("%w: all backlogs have %d bytes, limit is %d", ErrQueueFull, total, maxTotalExcess))
 	}
 }
+
+func (c *Conn) isBacklogged() bool { return c.unsentSize.Load() > BacklogSize }
 
 // updateBacklog requires sendMutex.
 func (c *Conn) updateBacklog() {
 	size := int64(c.sendState.queue.size + c.sendState.writingSize)
+	if size > BacklogSize && !c.isBacklogged() {
+		c.backlogNumber.Store(c.transport.backlogCount.Add(1))
+	}
 	previous := c.unsentSize.Swap(size)
-	if change := max(size, reservedQueueSize) - max(previous, reservedQueueSize); change != 0 {
+	if change := max(size, BacklogSize) - max(previous, BacklogSize); change != 0 {
 		c.transport.totalExcess.Add(change)
 	}
 }

@@ -24,6 +24,7 @@ type socket struct {
 	// spendBudget is nil during the handshake. It is set before the socket is shared between goroutines.
 	spendBudget    func(cost time.Duration) error
 	handshakeBytes int
+	permit         handshakePermit
 	records        recordCounter
 	// lookahead is the part of lookaheadBuffer that Read has not yet returned.
 	lookahead       []byte
@@ -41,7 +42,7 @@ type socket struct {
 }
 
 func (t *Transport) newSocket(raw net.Conn) *socket {
-	s := &socket{Conn: raw, counters: &t.counters, device: newDevice(raw)}
+	s := &socket{Conn: raw, counters: &t.counters, device: newDevice(raw), permit: handshakePermit{limiter: &t.limiter}}
 	s.useDescriptor(func(descriptor int) {
 		if err := setKernelTimeout(descriptor); err != nil {
 			// ReceiveTimeout still detects a broken connection.
@@ -67,21 +68,30 @@ func (s *socket) Read(buffer []byte) (count int, err error) {
 
 func (s *socket) readDevice(buffer []byte) (int, error) {
 	if s.spendBudget == nil {
-		if s.handshakeBytes == maxHandshakeBytes {
-			return 0, fmt.Errorf("handshake exceeds %d bytes", maxHandshakeBytes)
-		}
-		buffer = buffer[:min(len(buffer), maxHandshakeBytes-s.handshakeBytes)]
+		return s.readHandshake(buffer)
 	}
 	s.readTicks.Store(0)
 	s.isReading.Store(true)
 	count, err := s.device.Read(buffer)
 	s.isReading.Store(false)
 	s.counters.bytesReceived.Add(uint64(count))
-	if s.spendBudget == nil {
-		s.handshakeBytes += count
-	} else if err == nil {
+	if err == nil {
 		ahead := s.records
 		err = s.spendBudget(time.Duration(max(1, ahead.countRecords(buffer[:count]))) * budget.RecordCost)
+	}
+	return count, err
+}
+
+func (s *socket) readHandshake(buffer []byte) (int, error) {
+	if s.handshakeBytes == maxHandshakeBytes {
+		return 0, fmt.Errorf("handshake exceeds %d bytes", maxHandshakeBytes)
+	}
+	s.permit.release()
+	count, err := s.device.Read(buffer[:min(len(buffer), maxHandshakeBytes-s.handshakeBytes)])
+	s.counters.bytesReceived.Add(uint64(count))
+	s.handshakeBytes += count
+	if err == nil {
+		s.permit.acquire()
 	}
 	return count, err
 }
@@ -128,6 +138,7 @@ var batchPool = sync.Pool{New: func() any { return bytes.NewBuffer(make([]byte, 
 // key update. It then holds a lock that a sharedWriter needs, so a peer that does not read must not make it wait.
 func (s *socket) Write(record []byte) (int, error) {
 	if s.spendBudget == nil {
+		s.permit.release()
 		return s.countWrite(s.device.Write(record))
 	}
 	s.writeMutex.Lock()

@@ -96,6 +96,7 @@ type Transport struct {
 	identity      *identity
 	listener      net.Listener
 	handshakes    handshakeTable
+	limiter       handshakeLimiter
 	budgets       *budget.Table
 	counters      counters
 	traffic       trafficTable
@@ -104,6 +105,7 @@ type Transport struct {
 	writers         [priorityCount]sharedWriter
 	largeFrameSlots chan struct{}
 	totalExcess     atomic.Int64
+	backlogCount    atomic.Uint64
 	closeWarning    rate.Sometimes
 	// announcedClockOrigin is the result of getClockOrigin that the peers know, in Unix microseconds.
 	announcedClockOrigin atomic.Int64
@@ -154,6 +156,7 @@ func Listen(config Config) (*Transport, error) {
 		config:          config,
 		identity:        identity,
 		listener:        listener,
+		limiter:         newHandshakeLimiter(),
 		handlers:        map[Kind]func(*Conn){},
 		connections:     map[chain.ValidatorID][]*Conn{},
 		budgets:         budget.NewTable(func() time.Duration { return config.Clock.Now().Monotonic }),

@@ -1,0 +1,48 @@
+package transport
+
+import "runtime"
+
+// handshakeLimiter lets about one handshake per core compute at a time. Without it, the hundreds that follow a start or an
+// announcement all enter Go's run queue, and each step of a dealing, a vote or a round waits for all of them.
+type handshakeLimiter struct {
+	// A handshake's first step takes a slot of starting before it waits for one of running. So later steps go first, and
+	// connections complete one after another instead of all at the end.
+	starting, running chan struct{}
+}
+
+func newHandshakeLimiter() handshakeLimiter {
+	// The kernel shares a core between threads. With one slot, a busy member connects too late; see journal/restart-cost.md.
+	slotCount := min(runtime.NumCPU(), runtime.GOMAXPROCS(0)) + 1
+	return handshakeLimiter{starting: make(chan struct{}, 1), running: make(chan struct{}, slotCount)}
+}
+
+// handshakePermit is one handshake's use of a handshakeLimiter. It must be released before any wait for the peer or a timer.
+type handshakePermit struct {
+	limiter *handshakeLimiter
+	state   permitState
+}
+
+type permitState uint8
+
+const (
+	permitUnused permitState = iota
+	permitHeld
+	permitReleased
+)
+
+func (p *handshakePermit) acquire() {
+	if p.state == permitUnused {
+		p.limiter.starting <- struct{}{}
+		defer func() { <-p.limiter.starting }()
+	}
+	p.limiter.running <- struct{}{}
+	p.state = permitHeld
+}
+
+// release does nothing unless the permit is held.
+func (p *handshakePermit) release() {
+	if p.state == permitHeld {
+		p.state = permitReleased
+		<-p.limiter.running
+	}
+}
