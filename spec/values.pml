@@ -40,12 +40,12 @@ hidden byte onlyProofDisqualifies, complaintIsIncluded, sharesAreRecoverable, va
 #define allRequired (getRequired(0) | getRequired(1) | getRequired(2))
 
 /* A report is valid with a complaint against each dealer that it accuses. The malicious member's is the third.
-   A member's own report is enough too. */
+   In round 0, a member's own report is enough too. No wait for further reports is modelled, so the properties need none. */
 #define isValidReport(author) isSubset(cheaters[author], proven[member])
 #ifdef PREVOTE_BEFORE_READY
 #define isReady true
 #else
-#define isReady (isValidReport(0) + isValidReport(1) + isValidReport(2) >= 2 || isValidReport(member))
+#define isReady (isValidReport(0) + isValidReport(1) + isValidReport(2) >= 2 || nextRound[member] == 0 && isValidReport(member))
 #endif
 
 #ifdef PREVOTE_WITHOUT_PROOF

@@ -10,10 +10,13 @@ import (
 type Conditions struct {
 	// Now is a monotonic clock reading.
 	Now time.Duration
-	// IsReady is true once this member has a value of its own. Until then it signs only precommits.
+	// IsReady is true once this member has a value of its own, and every other honest member can obtain one. Until then its
+	// round has no timeout, and it signs only precommits.
 	IsReady bool
-	Hop     HopTimes
-	// BuildValue returns this member's own value. It is called only if IsReady.
+	// MayPrevoteEarly also permits the prevote of a leaderless round 0 until then.
+	MayPrevoteEarly bool
+	Hop             HopTimes
+	// BuildValue returns this member's own value. It is called only if IsReady or MayPrevoteEarly.
 	BuildValue func() chain.Hash
 	// IsValid reports whether this member holds the whole value and may vote for it.
 	IsValid func(chain.Hash) bool
@@ -92,7 +95,8 @@ func (a *Agreement) selectProposal(conditions Conditions) (chain.Hash, bool) {
 }
 
 func (a *Agreement) selectPrevote(conditions Conditions) (chain.Hash, bool) {
-	if !a.timer.isRunning || a.hasSigned(StepPrevote) || conditions.Now < a.computePrevoteTime() {
+	isDue := a.timer.isRunning || (conditions.MayPrevoteEarly && a.GetRound() == 0)
+	if !isDue || a.hasSigned(StepPrevote) || conditions.Now < a.computePrevoteTime() {
 		return chain.Hash{}, false
 	}
 	if a.config.ClassifyRound(a.GetRound()) == LeaderlessRound {

@@ -18,6 +18,8 @@ const (
 	maxRound = 1 << 24
 	// dealingSizeSlack lets a dealing with a few extra commitments be proven faulty, before version 3. A larger one is dropped.
 	dealingSizeSlack = 1024
+	// minBurnsPerWorker is the number of consecutive burns with which screening puts a complaint well ahead of the reports.
+	minBurnsPerWorker = 8
 )
 
 // parameters holds what the announcement fixes. It is immutable, and shared by all parts of a ceremony.
@@ -37,6 +39,10 @@ type parameters struct {
 	maxFaultyCount int
 	// acceptsParts means that this member may fetch its part of a dealing before the rest.
 	acceptsParts bool
+	// awaitsReports means that this member waits for more than q reports, so that a slower member's complaint can disqualify.
+	// Version 3 does so only after a few long burns, where a complaint leaves with its author's report. After many, screening has
+	// put it ahead, and after short ones the first agreement has. See journal/reports-without-wait.md.
+	awaitsReports bool
 }
 
 func newParameters(config Config) (*parameters, error) {
@@ -52,6 +58,8 @@ func newParameters(config Config) (*parameters, error) {
 	}
 	p.maxFaultyCount = agreement.CountMaxFaulty(p.committee)
 	p.acceptsParts = p.hasDealingDigests() && config.Burn < maxBurnWithParts*time.Duration(max(1, config.JobLimit))
+	hasFewLongBurns := !p.acceptsParts && p.dealers.primaryCount < minBurnsPerWorker*max(1, config.JobLimit)
+	p.awaitsReports = hasFewLongBurns || announcement.ProtocolVersion < chain.ProtocolVersion3
 	var err error
 	p.session, err = NewSession(announcement, p.id)
 	return p, err

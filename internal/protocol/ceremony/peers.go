@@ -209,6 +209,15 @@ func (t *peerTable) computeFailureTime(member int) time.Duration {
 	}
 }
 
+// computeSilentFailureTime is computeFailureTime for a member that has owed a message since dueAt, so that its silence before an
+// open check counts too.
+func (t *peerTable) computeSilentFailureTime(member int, dueAt time.Duration) time.Duration {
+	if state := &t.states[member]; !state.hasOpenCheck || state.announcementDeadline != 0 {
+		return t.computeFailureTime(member)
+	}
+	return max(t.computeSilenceEnd(member), dueAt+t.getHopTime()+failureTimeout)
+}
+
 // computeSilenceEnd returns when a member that owes a message counts as failed, unless it sends any frame.
 func (t *peerTable) computeSilenceEnd(member int) time.Duration {
 	if member == t.self {

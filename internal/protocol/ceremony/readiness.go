@@ -135,8 +135,6 @@ func (c *itemCollector) updateReadiness(isUnderway bool, holdsHonestVotersValue 
 	if c.hasQuorum {
 		c.wakeAt = c.findWaitEnd(holdsHonestVotersValue)
 		c.isReady = isUnderway || now >= c.wakeAt
-	} else if earlyVoteAt := c.rules.computeEarlyVoteTime(); earlyVoteAt != never {
-		c.updateEarlyVote(earlyVoteAt)
 	}
 	if c.isReady || !c.hasStarted || (!c.hasQuorum && now >= c.startedAt+c.window) {
 		return
@@ -148,27 +146,9 @@ func (c *itemCollector) updateReadiness(isUnderway bool, holdsHonestVotersValue 
 	c.wakeAt = min(c.wakeAt, c.scanAt)
 }
 
-// updateEarlyVote ends the wait if a quorum needs every member that may still send an item. Each of those can then object by its own
-// vote, and the slowest one's item and vote take one message delay instead of two.
-func (c *itemCollector) updateEarlyVote(earliest time.Duration) {
-	now := c.peers.clock.Monotonic
-	if now >= max(earliest, c.scanAt) {
-		c.scanAt = now + scanInterval
-		surplusWeight, lightestWeight := c.authors.GetWeight()-c.rules.getRequiredItemWeight(), c.peers.committee.GetTotalWeight()
-		for _, member := range c.listMissingMembers() {
-			if c.isAwaited(member) {
-				surplusWeight += c.peers.committee.GetWeight(member)
-				lightestWeight = min(lightestWeight, c.peers.committee.GetWeight(member))
-			}
-		}
-		c.isReady = surplusWeight >= 0 && surplusWeight < lightestWeight
-	}
-	c.wakeAt = max(earliest, c.scanAt)
-}
-
 // findWaitEnd returns the end of any one wait, or 0 if there is none.
 func (c *itemCollector) findWaitEnd(holdsHonestVotersValue func() bool) time.Duration {
-	// Once an honest member has seen the returned members fail too, a value with their items could only split round 0.
+	// Once an honest member has seen the same members fail, a value with their items could only split round 0.
 	if c.findMember(c.isAwaitedUnconditionally) || (c.findMember(c.isAwaited) && !holdsHonestVotersValue()) {
 		return min(c.computeWaitEnd(c.awaitedMember), c.quorumAt+c.window)
 	}
@@ -209,10 +189,18 @@ func (c *itemCollector) isAwaited(member int) bool {
 	return c.computeWaitEnd(member) > c.peers.clock.Monotonic
 }
 
-// isAwaitedUnconditionally excludes the returned members, which were disconnected while their items were late.
+// isAwaitedUnconditionally excludes the members that this one has seen fail: those that were disconnected while their items
+// were late, and those that have been silent for a whole timeout. A slow member checks the latter long after the others, and
+// with f members stopped its vote is needed.
 func (c *itemCollector) isAwaitedUnconditionally(member int) bool {
+	if !c.isAwaited(member) {
+		return false
+	}
 	now := c.peers.clock.Monotonic
-	return c.isAwaited(member) && (c.peers.isConnectedSince(member, c.computeLateTime()) || c.rules.computeWaitEnd(member, now, now) > now)
+	if lateAt := c.computeLateTime(); c.peers.isConnectedSince(member, lateAt) {
+		return c.rules.computeWaitEnd(member, c.peers.computeSilentFailureTime(member, c.startedAt), lateAt) > now
+	}
+	return c.rules.computeWaitEnd(member, now, now) > now
 }
 
 // computeWaitEnd returns until when a member's item is awaited if nothing more arrives.
@@ -238,7 +226,7 @@ func (c *itemCollector) computeLateTime() time.Duration {
 // holdsHonestVotersValue reports whether f+1 members have prevoted, in a leaderless round, only entries that this member holds.
 func (s *stageState) holdsHonestVotersValue() bool {
 	prevotes := s.transcript.byGroup[messageGroup{KindPrevote, s.stage}]
-	if len(prevotes) == 0 {
+	if s.sumAuthorWeights(prevotes) <= s.committee.GetFaultLimit() {
 		return false
 	}
 	ownValue := s.buildValue()

@@ -1,6 +1,7 @@
 package ceremony
 
 import (
+	"crypto/sha256"
 	"testing"
 	"time"
 
@@ -78,6 +79,34 @@ func TestPrevotesOfFPlusOneMembersEndOnlyWaitForReturnedDealers(t *testing.T) {
 	}
 }
 
+func TestPrevotesOfFPlusOneMembersCountSilenceBeforeOwnCheck(t *testing.T) {
+	for _, test := range []struct {
+		voterCount          int
+		answerTime, readyAt time.Duration
+	}{{3, 0, failureTimeout}, {2, 0, checkInterval/2 + failureTimeout}, {3, checkInterval / 4, checkInterval/4 + failureTimeout}} {
+		f := newVersionedFixture(t, 7, chain.ProtocolVersion2)
+		f.dealings.items.window = time.Minute
+		for member := 2; member <= f.memberCount; member++ {
+			f.finishSync(member)
+		}
+		// The dealings arrive so that the first checks leave with the last of them.
+		dealings := make([]*Message, 4)
+		for index := range dealings {
+			dealings[index] = f.signAs(2+index, Message{Kind: KindDealing})
+		}
+		f.runUntil(testStart.Add(test.answerTime))
+		f.deliverFrame(7, f.buildLivenessFrame(true))
+		f.runUntil(testStart.Add(checkInterval / 4))
+		f.deliverMessages(dealings[1:]...)
+		f.runUntil(testStart.Add(checkInterval / 2))
+		f.deliverMessages(dealings[0])
+		for index := range test.voterCount {
+			f.deliverMessages(f.signAs(2+index, Message{Kind: KindPrevote, Stage: StageDealings, Subject: f.dealings.buildValue()}))
+		}
+		f.expectReadinessAt(test.readyAt + f.peers.getHopTime())
+	}
+}
+
 func TestOnlyReportsOfAgreedDealersAreAwaited(t *testing.T) {
 	f := newVersionedFixture(t, 4, chain.ProtocolVersion2)
 	f.deliverFromQuorum(Message{Kind: KindDealing})
@@ -139,45 +168,96 @@ func TestFailureDetectionOverlapsWithDownload(t *testing.T) {
 	f.expectReadinessAt(downloadTime + f.peers.getHopTime())
 }
 
-// newReportingFixture returns a member of 7 that has decided the dealings with runningCount voters, and its unfinished jobs.
-func newReportingFixture(t *testing.T, runningCount int) (f *fixture, jobs []VerifyJob) {
-	f = newVersionedFixture(t, 7, chain.ProtocolVersion3)
+// newReportingFixture returns a member of 7 that has decided the dealings with all others' votes, and its unfinished jobs.
+func newReportingFixture(t *testing.T, protocolVersion uint32) (f *fixture, jobs []VerifyJob) {
+	f = newVersionedFixture(t, 7, protocolVersion)
 	f.dealings.items.window = time.Minute
+	f.reports.items.window = time.Minute
 	for dealer := 2; dealer <= f.memberCount; dealer++ {
 		jobs = append(jobs, f.deliverMessages(f.signRealDealing(dealer)).Jobs...)
 	}
 	for _, kind := range []Kind{KindPrevote, KindPrecommit} {
-		for voter := 2; voter <= runningCount; voter++ {
+		for voter := 2; voter <= f.memberCount; voter++ {
 			f.deliverMessages(f.signAs(voter, Message{Kind: kind, Stage: StageDealings, Subject: f.dealings.buildValue()}))
 		}
 	}
-	f.runUntil(testStart.Add(2 * failureTimeout))
 	return f, append(jobs, f.verification.buildJob(f.transcript.listByAuthor(KindDealing, f.self)[0]))
 }
 
-func TestOwnReportSufficesOnlyIfQuorumNeedsEveryRunningMember(t *testing.T) {
-	for runningCount, expected := range map[int]bool{5: true, 6: false} {
-		f, jobs := newReportingFixture(t, runningCount)
-		if f.reports.items.isReady {
-			t.Fatal("isReady is true before the own report")
+func (f *fixture) hasPrevotedOnReports() bool {
+	return f.transcript.hasStatement(KindPrevote, StageReports, 0, f.self)
+}
+
+func TestOnlyVersion3PrevotesWithOwnReport(t *testing.T) {
+	for version, expected := range map[uint32]bool{chain.ProtocolVersion2: false, chain.ProtocolVersion3: true} {
+		f, jobs := newReportingFixture(t, version)
+		if f.hasPrevotedOnReports() {
+			t.Fatalf("in version %d, the member has prevoted before its report", version)
 		}
 		f.runJobs(jobs)
-		if isReady := f.reports.items.isReady; isReady != expected || !f.guard.hasSigned(KindReport) {
-			t.Errorf("isReady is %t with %d running members, expected %t after the own report", isReady, runningCount, expected)
+		if !f.guard.hasSigned(KindReport) || f.hasPrevotedOnReports() != expected {
+			t.Errorf("in version %d, hasReported is %t and hasPrevoted %t, expected true and %t", version, f.guard.hasSigned(KindReport), !expected, expected)
 		}
+	}
+}
+
+func TestVersion3AwaitsReportsOnlyAfterFewLongBurns(t *testing.T) {
+	config := newVersionedFixture(t, 2*minBurnsPerWorker, chain.ProtocolVersion3).config
+	for _, test := range []struct {
+		burn        time.Duration
+		workerCount int
+		expected    bool
+	}{{time.Second, 3, true}, {time.Second, 2, false}, {time.Millisecond, 3, false}} {
+		config.Burn, config.JobLimit = test.burn, test.workerCount
+		derived, err := newParameters(config)
+		if err != nil || derived.awaitsReports != test.expected {
+			t.Errorf("%+v: awaitsReports is %t, and the error is %v", test, derived.awaitsReports, err)
+		}
+	}
+}
+
+func TestNoReportIsAwaitedBeyondQuorum(t *testing.T) {
+	f, _ := newReportingFixture(t, chain.ProtocolVersion3)
+	for count := 1; count <= f.announcement.Quorum(); count++ {
+		f.deliverMessages(f.signAs(1+count, Message{Kind: KindReport, Subject: f.dealings.decision}))
+		if expected := count == f.announcement.Quorum(); f.hasPrevotedOnReports() != expected {
+			t.Fatalf("hasPrevoted is %t after %d reports, expected %t", !expected, count, expected)
+		}
+	}
+}
+
+// Malicious members could otherwise vote without reporting, and fail rounds while the slower honest members verify.
+func TestRoundHasNoTimeoutBeforeQuorumOfReports(t *testing.T) {
+	f, jobs := newReportingFixture(t, chain.ProtocolVersion3)
+	f.runJobs(jobs)
+	f.deliverFromQuorum(Message{Kind: KindPrevote, Stage: StageReports, Subject: chain.Hash{1}})
+	for _, expected := range []uint32{0, 1} {
+		f.runUntil(f.clock.Wall.Add(10 * f.peers.getHopTime()))
+		if round := f.reports.agreement.GetRequestedRound(f.self); round != expected {
+			t.Errorf("the member has asked for round %d, expected %d", round, expected)
+		}
+		f.deliverFromQuorum(Message{Kind: KindReport, Subject: f.dealings.decision})
+	}
+}
+
+func TestEmptyValueIsNotFetched(t *testing.T) {
+	f, _ := newReportingFixture(t, chain.ProtocolVersion3)
+	prevote := Message{Kind: KindPrevote, Stage: StageReports, Subject: sha256.Sum256(nil)}
+	if output := f.deliverMessages(f.signAs(2, prevote)); hasFetchRequest(output, 2, computeValueKey(StageReports, prevote.Subject)) {
+		t.Error("the member has requested the empty value from its voter")
 	}
 }
 
 func TestAdoptedReportWithoutItsComplaintAllowsNoPrevote(t *testing.T) {
-	f, _ := newReportingFixture(t, 5)
+	f, _ := newReportingFixture(t, chain.ProtocolVersion3)
 	f.deliverMessages(f.signAs(f.self, Message{Kind: KindReport, Subject: f.dealings.decision, Body: []byte{0, 7}}))
-	for member := 2; member <= 5; member++ {
+	for member := 2; member <= f.memberCount; member++ {
 		f.finishSync(member)
 	}
 	if !f.guard.hasSigned(KindReport) || !f.guard.canSign(KindPrevote) {
 		t.Fatal("the member has not adopted its report, or has not caught up")
 	}
-	if f.transcript.hasStatement(KindPrevote, StageReports, 0, f.self) {
+	if f.hasPrevotedOnReports() {
 		t.Error("the member has prevoted a value without the dealer that its report accuses")
 	}
 }

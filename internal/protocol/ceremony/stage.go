@@ -39,10 +39,15 @@ type stageState struct {
 func newStageState(stage Stage, rules stageRules, window time.Duration, transcript *transcript, peers *peerTable, lottery *lottery) *stageState {
 	config := peers.describeAgreement()
 	config.Proposers = ProposerOrder(peers.id, stage, peers.memberCount)
+	values := newValueTable(stage, rules, transcript)
+	if peers.getRequiredEntryWeight(stage) == 0 {
+		// The usual value is empty. A member that has yet to prevote it would otherwise fetch it from its voters.
+		values.addEntries(nil)
+	}
 	return &stageState{
 		parameters: peers.parameters, stage: stage, rules: rules, transcript: transcript, peers: peers, lottery: lottery,
 		items:     newItemCollector(rules, window, transcript, peers),
-		values:    newValueTable(stage, rules, transcript),
+		values:    values,
 		agreement: agreement.New(config),
 	}
 }
@@ -85,15 +90,16 @@ func (s *stageState) collectHeldItems() {
 // signStatements passes each message that the agreement needs now to sign, until that refuses one.
 func (s *stageState) signStatements(sign func(Message) bool) {
 	conditions := agreement.Conditions{
-		Now:         s.peers.clock.Monotonic,
-		IsReady:     s.items.isReady,
-		Hop:         s.peers.getHopTimes(),
-		BuildValue:  s.buildValue,
-		IsValid:     s.values.isValid,
-		ObjectsTo:   s.objectsTo,
-		IsSuspected: s.isSuspected,
-		IsSilent:    s.peers.isSilent,
-		WinsLottery: func(round uint32) bool { return s.lottery.drawTicket(s.stage, round) != nil },
+		Now:             s.peers.clock.Monotonic,
+		IsReady:         s.items.isReady,
+		MayPrevoteEarly: !s.items.isReady && s.rules.mayPrevoteEarly(),
+		Hop:             s.peers.getHopTimes(),
+		BuildValue:      s.buildValue,
+		IsValid:         s.values.isValid,
+		ObjectsTo:       s.objectsTo,
+		IsSuspected:     s.isSuspected,
+		IsSilent:        s.peers.isSilent,
+		WinsLottery:     func(round uint32) bool { return s.lottery.drawTicket(s.stage, round) != nil },
 	}
 	for {
 		statement, isDue := s.agreement.Next(conditions)

@@ -20,8 +20,8 @@ type stageRules interface {
 	findLastAuthor(authors *committee.Set) int
 	// countSources returns the number of peers that offer a missing item.
 	countSources(author int) int
-	// computeEarlyVoteTime returns from when this member may vote without items of the required weight, or never.
-	computeEarlyVoteTime() time.Duration
+	// mayPrevoteEarly reports whether this member prevotes in round 0 without items of the required weight.
+	mayPrevoteEarly() bool
 	// computeWaitEnd returns until when a missing item is awaited. failureAt is when its author counts as failed, and
 	// lateAt is one hop after the items have reached the required weight.
 	computeWaitEnd(author int, failureAt, lateAt time.Duration) time.Duration
@@ -46,7 +46,7 @@ type dealingRules struct {
 }
 
 func (r dealingRules) isValidItem(dealing *Message) bool         { return r.availability.isAvailable(dealing) }
-func (dealingRules) computeEarlyVoteTime() time.Duration         { return never }
+func (dealingRules) mayPrevoteEarly() bool                       { return false }
 func (dealingRules) getEntryKind() Kind                          { return KindDealing }
 func (dealingRules) listEntries(items *itemCollector) []*Message { return items.listItems() }
 func (r dealingRules) isValidEntry(dealing *Message) bool        { return r.isValidItem(dealing) }
@@ -146,23 +146,22 @@ func (r reportItems) isValidItem(report *Message) bool {
 // A member that was asked to deal and has no agreed dealing has failed once, and is still catching up at best.
 // One that did not vote in the first stage owes its votes, so its silence needs no liveness check.
 func (r reportItems) computeWaitEnd(author int, failureAt, lateAt time.Duration) time.Duration {
+	if !r.transcript.awaitsReports {
+		return 0
+	}
 	if author != r.transcript.self && r.dealings.findDecidedEntry(author) == nil && r.transcript.dealers.isAsked(author, r.dealings.lastDecidedAuthor) {
 		return 0
 	}
 	if !r.dealings.hasVotedInDecidingRound(author) {
 		failureAt = min(failureAt, r.dealings.peers.computeSilenceEnd(author))
 	}
-	return min(failureAt, max(lateAt, r.computeGraceEnd()))
-}
-
-func (r reportItems) computeGraceEnd() time.Duration {
-	return r.dealings.items.quorumAt + failureTimeout
+	return min(failureAt, max(lateAt, r.dealings.items.quorumAt+failureTimeout))
 }
 
 // complaintRules describe the second stage from version 2 on. Its entries are the agreed dealings that are proven faulty, so
 // members with the same complaints have the same value, whichever reports they hold.
 //
-// A ready member holds q valid reports or its own, and requires every dealing that they accuse. So of every dealing that a
+// A voter holds q valid reports or its own, and requires every dealing that they accuse. So of every dealing that a
 // decision leaves qualified, q members have reported a valid share, which is what a recovery needs: those whose reports one
 // voter holds, or else the voters themselves.
 type complaintRules struct{ reportItems }
@@ -170,12 +169,10 @@ type complaintRules struct{ reportItems }
 func (complaintRules) getEntryKind() Kind                             { return KindDealing }
 func (complaintRules) permitsOmission(_, _ []*Message, _ uint32) bool { return false }
 
-func (r complaintRules) computeEarlyVoteTime() time.Duration {
+// mayPrevoteEarly saves a step where no report is awaited: the prevote leaves in one frame with the own report.
+func (r complaintRules) mayPrevoteEarly() bool {
 	// A member on an old disk can adopt its report before the complaints that go with it.
-	if !slices.ContainsFunc(r.transcript.listByAuthor(KindReport, r.transcript.self), r.isValidItem) {
-		return never
-	}
-	return r.computeGraceEnd()
+	return !r.transcript.awaitsReports && slices.ContainsFunc(r.transcript.listByAuthor(KindReport, r.transcript.self), r.isValidItem)
 }
 
 func (r complaintRules) listEntries(*itemCollector) []*Message {
@@ -195,7 +192,7 @@ func (r complaintRules) isValidEntry(dealing *Message) bool {
 // reportRules describe the second stage of version 1. Its entries are reports, so only a reported complaint counts.
 type reportRules struct{ reportItems }
 
-func (reportRules) computeEarlyVoteTime() time.Duration         { return never }
+func (reportRules) mayPrevoteEarly() bool                       { return false }
 func (reportRules) getEntryKind() Kind                          { return KindReport }
 func (reportRules) listEntries(items *itemCollector) []*Message { return items.listItems() }
 func (r reportRules) isValidEntry(report *Message) bool         { return r.isValidItem(report) }
