@@ -28,3 +28,15 @@ func SyncData(file *os.File) error {
 // DisableReadahead makes reads of file cache single pages. Readahead, like a large write, fills the cache in units of up
 // to megabytes, and each later write of one page costs the CPU time and the accounted bytes of its whole unit.
 func DisableReadahead(file *os.File) { _ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_RANDOM) }
+
+// disableCaching selects direct I/O until restore, if the file system has it.
+func disableCaching(file *os.File) (restore func()) {
+	flags, err := unix.FcntlInt(file.Fd(), unix.F_GETFL, 0)
+	if err == nil {
+		_, err = unix.FcntlInt(file.Fd(), unix.F_SETFL, flags|unix.O_DIRECT)
+	}
+	if err != nil {
+		return func() {}
+	}
+	return func() { _, _ = unix.FcntlInt(file.Fd(), unix.F_SETFL, flags) } // The descriptor had these flags.
+}

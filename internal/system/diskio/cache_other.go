@@ -15,3 +15,6 @@ func SyncData(file *os.File) error { return file.Sync() }
 
 // DisableReadahead does nothing, because macOS has no posix_fadvise.
 func DisableReadahead(*os.File) {}
+
+// disableCaching does nothing, because macOS has no O_DIRECT.
+func disableCaching(*os.File) (restore func()) { return func() {} }

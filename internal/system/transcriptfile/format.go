@@ -7,16 +7,18 @@ import (
 	"io"
 	"os"
 	"slices"
+
+	"github.com/tuvara-chain/tuvara/internal/system/diskio"
 )
 
 const (
-	pageSize     = 4096
+	pageSize     = diskio.PageSize
 	headCount    = 2
 	firstOffset  = headCount * pageSize
 	checksumSize = 4
 	headSize     = checksumSize + 8
 	prefixSize   = checksumSize + 4
-	// A value of at least minDetachedSize bytes follows the index, so it is written without a copy and read only if it is selected.
+	// A value of at least minDetachedSize bytes follows the index, so it is read only if it is selected.
 	minDetachedSize = pageSize
 )
 
@@ -81,7 +83,14 @@ type extent struct{ start, end, detachedSize int64 }
 
 // writeCommit fills whole pages from offset, so that no later write touches one of them. It does not sync.
 func (f openFile) writeCommit(offset int64, records []Record) (extent, error) {
-	written, index := extent{start: offset}, make([]byte, prefixSize, pageSize)
+	indexSize := prefixSize
+	for _, record := range records {
+		indexSize += 2*binary.MaxVarintLen32 + len(record.Key) + checksumSize
+		if len(record.Value) < minDetachedSize {
+			indexSize += len(record.Value)
+		}
+	}
+	written, index := extent{start: offset}, make([]byte, prefixSize, indexSize)
 	var detached [][]byte
 	for _, record := range records {
 		index = append(binary.AppendUvarint(index, uint64(len(record.Key))), record.Key...)
@@ -98,15 +107,7 @@ func (f openFile) writeCommit(offset int64, records []Record) (extent, error) {
 	byteOrder.PutUint32(index, f.id.computeChecksum(offset, index[checksumSize:]))
 	size := int64(len(index)) + written.detachedSize
 	written.end = offset + alignToPage(size)
-
-	parts := slices.Concat([][]byte{index}, detached, [][]byte{make([]byte, alignToPage(size)-size)})
-	for _, part := range parts {
-		if _, err := f.WriteAt(part, offset); err != nil {
-			return written, err
-		}
-		offset += int64(len(part))
-	}
-	return written, nil
+	return written, diskio.WritePages(f.File, offset, slices.Insert(detached, 0, index))
 }
 
 // entry locates one record. Its Value is nil if that is detached.

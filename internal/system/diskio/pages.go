@@ -1,0 +1,58 @@
+package diskio
+
+import (
+	"errors"
+	"os"
+	"sync"
+	"syscall"
+	"unsafe"
+)
+
+// PageSize is the unit of WritePages, in bytes.
+const PageSize = 4096
+
+// pageBuffer takes one write to the device. A larger one saves no CPU time.
+type pageBuffer = [512 << 10]byte
+
+// pageBufferPool holds aligned buffers.
+var pageBufferPool = sync.Pool{New: func() any {
+	memory := make([]byte, len(pageBuffer{})+PageSize)
+	return (*pageBuffer)(memory[-uintptr(unsafe.Pointer(&memory[0]))%PageSize:])
+}}
+
+// WritePages writes the concatenated parts, and zeros up to the end of a page, at offset, which must start a page. It does not
+// sync. It bypasses the page cache where it can, because filling that takes more CPU time than the rest of a write. Nothing else
+// may use the descriptor meanwhile.
+func WritePages(file *os.File, offset int64, parts [][]byte) error {
+	buffer, _ := pageBufferPool.Get().(*pageBuffer)
+	defer pageBufferPool.Put(buffer)
+	restoreCaching := disableCaching(file)
+	defer restoreCaching()
+	writeBuffer := func(size int) error {
+		_, err := file.WriteAt(buffer[:size], offset)
+		if errors.Is(err, syscall.EINVAL) {
+			// The device or the file system needs a larger unit.
+			restoreCaching()
+			_, err = file.WriteAt(buffer[:size], offset)
+		}
+		offset += int64(size)
+		return err
+	}
+	size := 0
+	for _, part := range parts {
+		for len(part) > 0 {
+			if size == len(buffer) {
+				if err := writeBuffer(size); err != nil {
+					return err
+				}
+				size = 0
+			}
+			count := copy(buffer[size:], part)
+			part = part[count:]
+			size += count
+		}
+	}
+	alignedSize := (size + PageSize - 1) / PageSize * PageSize
+	clear(buffer[size:alignedSize])
+	return writeBuffer(alignedSize)
+}
