@@ -46,7 +46,9 @@ type entry struct {
 	announcement *chain.Announcement
 	record       Record
 	result       *Result
-	timeline     []api.PhaseChange
+	// members is nil until hasMember needs it.
+	members  map[chain.ValidatorID]bool
+	timeline []api.PhaseChange
 	// hasUnreportedChange makes the current advance output an event.
 	hasUnreportedChange bool
 	// role is zero unless isPlanned.
@@ -76,6 +78,17 @@ func (e *entry) buildState() EpochState {
 }
 
 func (e *entry) isMember() bool { return e.result.Status.ShareIndex != 0 }
+
+// hasMember runs for each frame, which is too often for a scan of the announcement.
+func (e *entry) hasMember(id chain.ValidatorID) bool {
+	if e.members == nil {
+		e.members = make(map[chain.ValidatorID]bool, len(e.announcement.Members))
+		for _, member := range e.announcement.Members {
+			e.members[member.ID] = true
+		}
+	}
+	return e.members[id]
+}
 
 // setResult shows the outcome of a stored certificate at once. The index follows, and reading the epoch repairs it after a crash.
 func (e *entry) setResult(result *Result) {

@@ -55,7 +55,7 @@ func (m *Machine) HandleFrame(now timing.Instant, frame Frame) (Route, uint64, O
 	copy(ceremonyID[:], frame.Frame.GetCeremonyId())
 	e := m.window.entriesByID[ceremonyID]
 	switch {
-	case e == nil || !e.isMember() || e.announcement.Position(frame.Peer) == 0:
+	case e == nil || !e.isMember() || !e.hasMember(frame.Peer):
 		return RouteUnknown, 0, m.takeOutput()
 	case m.isArchived(e):
 		return RouteNone, 0, m.takeOutput()
