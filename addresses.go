@@ -104,6 +104,7 @@ func (n *Node) openGossip() error {
 		n.epochs.SetStandby(true) // before Run, so before any ceremony or beacon signs
 	}
 	n.gossip.RegisterTopic(gossip.TopicBeacon, beaconNetwork{n.transport, n})
+	n.gossip.RegisterTopic(gossip.TopicAttestation, n.attestations)
 	n.services = append(n.services, n.gossip.Run, n.watchRequestFiles)
 	if isTakeoverConfirmed {
 		return n.removeTakeoverFile()

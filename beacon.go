@@ -101,10 +101,14 @@ type beaconNetwork struct {
 }
 
 func (b beaconNetwork) Send(route beacon.Route, payload []byte) {
+	b.sendPayload(route, gossip.TopicBeacon, payload)
+}
+
+func (b beaconNetwork) sendPayload(route beacon.Route, topic gossip.Topic, payload []byte) {
 	if route.IsMesh {
 		b.node.mesh.Send(route.Peer, transport.PriorityControl, payload)
 	} else {
-		b.node.gossip.SendTopic(route.LinkID, gossip.TopicBeacon, payload)
+		b.node.gossip.SendTopic(route.LinkID, topic, payload)
 	}
 }
 

@@ -20,7 +20,7 @@ func convertView(view epochs.View) api.Epoch {
 		VerifiedCount: status.VerifiedCount, DealingCount: status.DealingCount,
 		BurnCPUSeconds: status.BurnCPU.Seconds(), CheckSeconds: status.CheckTime.Seconds(),
 		EvidenceCount: status.EvidenceCount, DealingRound: status.DealingRound, ComplaintRound: status.ComplaintRound,
-		Pruned: view.IsTranscriptPruned, Cancelled: view.IsCancelled,
+		Pruned: view.IsTranscriptPruned, Cancelled: view.IsCancelled, Included: view.IsIncluded,
 		Members: copyList(status.Members), Timeline: copyList(view.Timeline),
 	}
 	if view.Announcement.ProtocolVersion >= chain.ProtocolVersion3 {

@@ -35,7 +35,7 @@ func (n *Node) CancelEpoch(ctx context.Context, epoch uint64) error {
 	return n.callWrite(func() error { return n.epochs.Cancel(ctx, epoch) })
 }
 
-// PutCertificate durably stores a certificate that the chain has included. It is idempotent. An unknown epoch is
+// PutCertificate durably stores a certificate that the chain has included, and so adopts its epoch. It is idempotent. An unknown epoch is
 // [api.ErrNotFound], and a certificate that does not verify against the stored announcement is [api.ErrInvalid].
 func (n *Node) PutCertificate(ctx context.Context, certificate *chain.Certificate) error {
 	if certificate == nil {
@@ -170,6 +170,7 @@ func (n *Node) openEpochs() (err error) {
 		OnPlanChange: func() {
 			n.gossip.NotifyEpochChange()
 			n.beacon.NotifyEpochChange()
+			n.attestations.NotifyEpochChange()
 			n.health.notifyEpochChange()
 		},
 		OnEpochChange: n.handleEpochChange,

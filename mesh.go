@@ -65,8 +65,8 @@ func (n *Node) openMesh() error {
 		Addresses:     n.gossip.DialAddresses,
 		HasGossipLink: func() bool { return len(n.gossip.ListLinks()) > 0 },
 		Handler: meshservice.Router{
-			Ceremonies: n.epochs, QueueEvent: ceremonyEvents.AddEvent, Beacon: n.beacon, Members: n.health.members, Charge: n.transport.Charge,
-			HandleEarliestRecord: n.gossip.HandleEarliestRecord,
+			Ceremonies: n.epochs, QueueEvent: ceremonyEvents.AddEvent, Beacon: n.beacon, Attestations: n.attestations, Members: n.health.members,
+			Charge: n.transport.Charge, HandleEarliestRecord: n.gossip.HandleEarliestRecord,
 		},
 		EncodeHoldNotice: n.health.members.EncodeHeldReport,
 		Clock:            n.clock,

@@ -14,6 +14,7 @@ import (
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/operator/events"
 	"github.com/tuvara-chain/tuvara/internal/protocol/gossip"
+	"github.com/tuvara-chain/tuvara/internal/service/attestationservice"
 	"github.com/tuvara-chain/tuvara/internal/service/beaconservice"
 	"github.com/tuvara-chain/tuvara/internal/service/epochs"
 	"github.com/tuvara-chain/tuvara/internal/service/gossipservice"
@@ -37,19 +38,20 @@ type Node struct {
 	clock         clock.Clock
 	advertisement gossip.Advertisement
 
-	store     *store.Store
-	pacer     *pacer.Pacer
-	transport *transport.Transport
-	registry  *registry.Registry
-	gossip    *gossipservice.Service
-	mesh      *meshservice.Service
-	epochs    *epochs.Manager
-	beacon    *beaconservice.Service
-	events    events.Broker
-	http      httpEndpoints
-	health    healthMonitor
-	summaries summaryCache
-	monitored monitoredViews
+	store        *store.Store
+	pacer        *pacer.Pacer
+	transport    *transport.Transport
+	registry     *registry.Registry
+	gossip       *gossipservice.Service
+	mesh         *meshservice.Service
+	epochs       *epochs.Manager
+	beacon       *beaconservice.Service
+	attestations *attestationservice.Service
+	events       events.Broker
+	http         httpEndpoints
+	health       healthMonitor
+	summaries    summaryCache
+	monitored    monitoredViews
 
 	expectedMeshPeerCount atomic.Int64
 

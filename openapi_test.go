@@ -93,11 +93,13 @@ func TestRepliesMatchTheOpenAPIFile(t *testing.T) {
 	}
 	const releaseCall = "PUT /v1/epochs/{epoch}/release"
 	bodies[releaseCall] = `{"round":1}`
+	const handoverCall = "GET /v1/epochs/{epoch}/handover"
+	bodies["PUT /v1/epochs/{epoch}/messages/{index}"] = `{"message":"00ff"}`
 	epoch := "1"
 	var info api.BeaconInfo
 	checkCall := func(caller *nodetest.Node, call string, expectedStatusCode int) {
 		t.Helper()
-		parameters := strings.NewReplacer("{epoch}", epoch, "{round}", "1", "{id}", node.ID().String(), "{profile}", "heap", "{chain_hash}", info.Hash.String())
+		parameters := strings.NewReplacer("{epoch}", epoch, "{round}", "1", "{index}", "1", "{id}", node.ID().String(), "{profile}", "heap", "{chain_hash}", info.Hash.String())
 		validateExchange(t, operations[call], sendRequest(t, caller, node.APIAddress(), parameters.Replace(call), bodies[call]), expectedStatusCode)
 	}
 
@@ -114,10 +116,17 @@ func TestRepliesMatchTheOpenAPIFile(t *testing.T) {
 	info, err := node.GetBeaconInfo(1)
 	require.NoError(t, err)
 	bodies["PUT /v1/epochs/{epoch}/certificate"] = sendRequest(t, node, node.APIAddress(), "GET /v1/epochs/1/certificate", "").body
+	for _, member := range network.Nodes {
+		require.NoError(t, member.ReleaseMessage(t.Context(), 1, 1, []byte{0x00, 0xff}))
+	}
+	nodetest.WaitUntil(t, "the message is signed", func() bool {
+		_, err := node.GetMessage(t.Context(), 1, 1)
+		return err == nil
+	})
 	// The descending order cancels the epoch last.
 	for _, call := range slices.Backward(slices.Sorted(maps.Keys(operations))) {
 		if operations[call].Operation.Security == nil {
-			checkCall(anonymous, call, http.StatusOK)
+			checkCall(anonymous, call, cmp.Or(map[string]int{handoverCall: http.StatusNotFound}[call], http.StatusOK))
 		} else {
 			checkCall(anonymous, call, http.StatusUnauthorized)
 			checkCall(node, call, cmp.Or(map[string]int{releaseCall: http.StatusConflict}[call], http.StatusOK))
@@ -141,4 +150,16 @@ func TestRepliesMatchTheOpenAPIFile(t *testing.T) {
 	for _, suffix := range []string{"info", "chains", "{chain_hash}/info", "{chain_hash}/public/{round}"} {
 		checkCall(node, "GET /v1/epochs/{epoch}/beacon/"+suffix, http.StatusConflict)
 	}
+
+	epoch = "3"
+	successor := network.NewVersion2Announcement(3, 4, time.Hour, chain.ChainPaced)
+	successor.ProtocolVersion = chain.ProtocolVersion3
+	nodetest.AnnounceEpoch(t, successor, network.Nodes...)
+	releaseRound(t, 3, 1, network.Nodes...)
+	nodetest.WaitUntil(t, "the handover is signed", func() bool {
+		_, err := node.GetHandover(t.Context(), 3)
+		return err == nil
+	})
+	checkCall(anonymous, handoverCall, http.StatusOK)
+	checkCall(anonymous, "GET /v1/handovers", http.StatusOK)
 }

@@ -41,7 +41,7 @@ type TranscriptReply struct {
 	Messages []SignedMessage `json:"messages"`
 }
 
-// SignRequest is the body of POST /v1/epochs/{epoch}/sign and of POST /v1/node/sign.
+// SignRequest is the body of POST /v1/epochs/{epoch}/sign, POST /v1/node/sign and PUT /v1/epochs/{epoch}/messages/{index}.
 type SignRequest struct {
 	Message HexBytes `json:"message"`
 }

@@ -125,6 +125,9 @@ type Epoch struct {
 	ComplaintRound uint32 `json:"complaint_round"`
 	// Cancelled is true once the chain has given up the epoch. State, key and share stay as they are.
 	Cancelled bool `json:"cancelled"`
+	// Included is true once the chain node has sent the success certificate of a clock-paced epoch of protocol version 3, which
+	// its handover needs.
+	Included bool `json:"included,omitempty"`
 	// Pruned is true once the transcript has been deleted.
 	Pruned bool `json:"pruned"`
 	// ReleasedRound is the release mark of a chain-paced epoch: the higher of the chain node's release and the node's
@@ -155,6 +158,7 @@ type EpochSummary struct {
 	ShareIndex  int         `json:"share_index"`
 	GroupKey    chain.Point `json:"group_key,omitzero"`
 	Cancelled   bool        `json:"cancelled"`
+	Included    bool        `json:"included,omitempty"`
 	CeremonyID  chain.Hash  `json:"ceremony_id"`
 }
 
@@ -164,6 +168,7 @@ func (e Epoch) Summary() EpochSummary {
 		Epoch: e.Epoch, State: e.State, Phase: e.Phase, Reason: e.Reason, ProjectedFinish: e.ProjectedFinish,
 		CeremonyStart: e.CeremonyStart, CeremonyDeadline: e.CeremonyDeadline, EpochStart: e.EpochStart, CeremonyID: e.CeremonyID,
 		MemberCount: e.MemberCount, ShareIndex: e.ShareIndex, GroupKey: e.GroupKey, Cancelled: e.Cancelled, ChainPaced: e.ChainPaced,
+		Included: e.Included,
 	}
 }
 

@@ -117,6 +117,67 @@ paths:
         "413": {$ref: "#/components/responses/TooLarge"}
         "422": {$ref: "#/components/responses/Invalid"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/epochs/{epoch}/handover:
+    parameters: [{$ref: "#/components/parameters/Epoch"}]
+    get:
+      operationId: getHandover
+      summary: Get the previous committee's signature of an epoch
+      description: |
+        Of several, the last that continues another one. Waits up to 5 s for one that is due on this node, and is then 503.
+        404 if none is due. Allows any origin.
+      responses:
+        "200": {$ref: "#/components/responses/Handover"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/handovers:
+    get:
+      operationId: listHandovers
+      summary: List handovers, ascending by epoch and then by previous_epoch
+      description: A page has about 256, and all of its last epoch. An empty one is the end. Allows any origin.
+      parameters:
+        - {name: after, in: query, description: Lists the handovers to higher epochs. The default is 0., schema: {$ref: "#/components/schemas/Unsigned"}}
+      responses:
+        "200": {$ref: "#/components/responses/Handovers"}
+        "400": {$ref: "#/components/responses/Malformed"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/epochs/{epoch}/messages/{index}:
+    parameters:
+      - {$ref: "#/components/parameters/Epoch"}
+      - {name: index, in: path, required: true, schema: {$ref: "#/components/schemas/Unsigned"}}
+    get:
+      operationId: getMessage
+      summary: Get the committee's signature of a released message
+      description: Waits up to 5 s for a message that is released to this node, and is then 503. 404 for any other absent one. Allows any origin.
+      responses:
+        "200": {$ref: "#/components/responses/MessageSignature"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "410": {$ref: "#/components/responses/Pruned"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      operationId: releaseMessage
+      summary: Release a message of a final block for the committee to sign
+      description: |
+        Durable and idempotent. Accepted on non-members, in standby and before the node has the certificate. 409 for another message
+        with this index, and for a cancelled epoch. 503 while the epoch has 1,024 unsigned messages, and 422 once it has 262,144 in all.
+      security: [{token: []}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [message], properties: {message: {$ref: "#/components/schemas/Bytes"}}}
+      responses:
+        "200": {$ref: "#/components/responses/MessageHash"}
+        "400": {$ref: "#/components/responses/Malformed"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        "410": {$ref: "#/components/responses/Pruned"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/epochs/{epoch}/evidence:
     parameters: [{$ref: "#/components/parameters/Epoch"}]
     get:
@@ -410,7 +471,7 @@ paths:
       parameters:
         - name: kind
           in: query
-          description: Repeatable. The default is every kind except `address` and `round`.
+          description: Repeatable. The default is `epoch`, `standby` and `registry`.
           schema: {type: array, items: {$ref: "#/components/schemas/EventKind"}}
       responses:
         "200":
@@ -496,6 +557,20 @@ components:
     Round:
       description: The round, with its epoch and due time.
       content: {application/json: {schema: {$ref: "#/components/schemas/Round"}}}
+    Handover:
+      description: The handover.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Handover"}}}
+    Handovers:
+      description: One page.
+      content:
+        application/json:
+          schema: {type: object, required: [handovers], properties: {handovers: {type: array, items: {$ref: "#/components/schemas/Handover"}}}}
+    MessageHash:
+      description: The release is on disk.
+      content: {application/json: {schema: {type: object, required: [message_hash], properties: {message_hash: {$ref: "#/components/schemas/Hash"}}}}}
+    MessageSignature:
+      description: The signature.
+      content: {application/json: {schema: {$ref: "#/components/schemas/MessageSignature"}}}
     BeaconChains:
       description: The chain hashes.
       content: {application/json: {schema: {$ref: "#/components/schemas/BeaconChains"}}}
@@ -693,7 +768,7 @@ components:
       type: string
       enum: [waiting, catching_up, dealing, dealing_agreement, verifying, reporting, complaint_agreement,
         recovering, confirming, done, observing, standby]
-    EventKind: {type: string, enum: [epoch, standby, registry, address, round]}
+    EventKind: {type: string, enum: [epoch, standby, registry, address, round, handover, message]}
     Error:
       type: object
       required: [error]
@@ -758,6 +833,7 @@ components:
         member_count: {$ref: "#/components/schemas/Unsigned"}
         share_index: {type: integer, description: "The first share, from 1; 0 on a node that is not a member."}
         cancelled: {type: boolean}
+        included: {type: boolean, description: "The chain node has sent the success certificate. Only in a clock-paced epoch of version 3."}
         group_key: {$ref: "#/components/schemas/Point"}
     Epoch:
       type: object
@@ -778,6 +854,7 @@ components:
         member_count: {$ref: "#/components/schemas/Unsigned"}
         share_index: {type: integer, description: "The first share, from 1; 0 on a node that is not a member."}
         cancelled: {type: boolean}
+        included: {type: boolean, description: "The chain node has sent the success certificate. Only in a clock-paced epoch of version 3."}
         group_key: {$ref: "#/components/schemas/Point"}
         ceremony_id: {$ref: "#/components/schemas/Hash"}
         waiting_for: {type: array, items: {$ref: "#/components/schemas/ValidatorID"}}
@@ -986,6 +1063,26 @@ components:
         active_epoch: {type: integer, nullable: true, description: "The last epoch that has started, has a key and is not cancelled."}
         announced_epochs: {type: array, items: {$ref: "#/components/schemas/Unsigned"}}
         next_epoch: {type: integer, nullable: true, description: "The last announced epoch whose ceremony has started, else the first."}
+    Handover:
+      type: object
+      required: [previous_epoch, epoch, ceremony_id, group_key, epoch_start, beacon_period, signature]
+      properties:
+        previous_epoch: {type: integer, description: The epoch whose group key verifies the signature.}
+        epoch: {$ref: "#/components/schemas/Unsigned"}
+        ceremony_id: {$ref: "#/components/schemas/Hash"}
+        group_key: {$ref: "#/components/schemas/Point"}
+        epoch_start: {$ref: "#/components/schemas/Time"}
+        beacon_period: {type: string, description: 'A duration such as "30s", or "chain".'}
+        signature: {$ref: "#/components/schemas/BLSSignature"}
+    MessageSignature:
+      type: object
+      required: [epoch, ceremony_id, index, message_hash, signature]
+      properties:
+        epoch: {$ref: "#/components/schemas/Unsigned"}
+        ceremony_id: {$ref: "#/components/schemas/Hash"}
+        index: {$ref: "#/components/schemas/Unsigned"}
+        message_hash: {$ref: "#/components/schemas/Hash"}
+        signature: {$ref: "#/components/schemas/BLSSignature"}
     Event:
       type: object
       required: [kind]
@@ -996,3 +1093,5 @@ components:
         registry_height: {$ref: "#/components/schemas/Unsigned"}
         record: {$ref: "#/components/schemas/AddressRecord"}
         round: {$ref: "#/components/schemas/Round"}
+        handover: {$ref: "#/components/schemas/Handover"}
+        message: {$ref: "#/components/schemas/MessageSignature"}

@@ -10,12 +10,8 @@ import (
 	"github.com/tuvara-chain/tuvara/verifier"
 )
 
-const (
-	// MaxListedHandovers is the number of handovers after which a page ends, at the next change of the epoch.
-	MaxListedHandovers = 256
-	// MaxMessageSize is the limit in bytes of a released message. Only its hash is signed, so a longer one can be hashed first.
-	MaxMessageSize = 64 << 10
-)
+// MaxListedHandovers is the number of handovers after which a page ends, at the next change of the epoch.
+const MaxListedHandovers = 256
 
 type (
 	// Handover is the statement of a committee that an epoch has replaced it.
@@ -27,11 +23,6 @@ type (
 // HandoversReply is the reply to GET /v1/handovers.
 type HandoversReply struct {
 	Handovers []Handover `json:"handovers"`
-}
-
-// MessageRequest is the body of PUT /v1/epochs/{epoch}/messages/{index}.
-type MessageRequest struct {
-	Message HexBytes `json:"message"`
 }
 
 // MessageReply is the reply to PUT /v1/epochs/{epoch}/messages/{index}.
@@ -60,7 +51,7 @@ func (c *Client) ListHandovers(ctx context.Context, afterEpoch uint64) ([]Handov
 // ReleaseMessage lets the node sign message as number index of an epoch. It is durable and idempotent. An unknown epoch is
 // ErrNotFound. Another message for the same index is ErrConflict, and so is an epoch that is cancelled.
 func (c *Client) ReleaseMessage(ctx context.Context, epoch, index uint64, message []byte) error {
-	_, err := sendJSON(ctx, c, http.MethodPut, formatMessagePath(epoch, index), MessageRequest{Message: message},
+	_, err := sendJSON(ctx, c, http.MethodPut, formatMessagePath(epoch, index), SignRequest{Message: message},
 		func(reply MessageReply) bool { return reply.MessageHash == sha256.Sum256(message) })
 	return err
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"net/http"
 	"os"
 	"slices"
@@ -21,7 +22,8 @@ const (
 	// reconcileTimeout ends a pass on a node that accepts connections but does not answer.
 	reconcileTimeout = time.Minute
 	// releaseTimeout is shorter because a release waits for no disk, and the next one must not queue behind a dead connection.
-	releaseTimeout = 5 * time.Second
+	releaseTimeout        = 5 * time.Second
+	maxConcurrentMessages = 16
 )
 
 // ChainState is the part of a chain's finalized state that its nodes need.
@@ -41,6 +43,8 @@ type ChainEpoch struct {
 	Cancelled   bool
 	// ReleasedRound is the highest round of a chain-paced epoch that belongs to a final block, or 0.
 	ReleasedRound uint64
+	// Messages holds, by index, the messages of final blocks whose signatures the chain still needs. Every pass repeats them.
+	Messages map[uint64][]byte
 }
 
 // Reconciler keeps one node equal to the newest ChainState. It compares the two on every pass, so it also repairs a
@@ -93,7 +97,7 @@ func newReconciler(address string) *Reconciler {
 }
 
 // SetState replaces the target. It never blocks, so a chain calls it when it commits a block. It is safe for concurrent
-// use, and the caller must not modify the slices and certificates of state afterwards.
+// use, and the caller must not modify the slices, maps and certificates of state afterwards.
 func (r *Reconciler) SetState(state ChainState) {
 	r.state.Store(&state)
 	sendWakeup(r.releaseWakeups)
@@ -274,11 +278,14 @@ func reconcileEpochs(ctx context.Context, node reconciledNode, chainID string, e
 		if err == nil && epoch.Cancelled && !summary.Cancelled {
 			err = node.CancelEpoch(ctx, number)
 		}
-		if err == nil && lacksCertificate(summary.State, epoch.Certificate) {
+		if err == nil && lacksCertificate(summary, epoch) {
 			err = node.PutCertificate(ctx, epoch.Certificate)
 		}
 		if err == nil && summary.Cancelled && !epoch.Cancelled {
 			err = Errorf(ErrConflict, "the node has cancelled it, but the chain has not")
+		}
+		if err == nil && !epoch.Cancelled {
+			err = sendMessages(ctx, node, epoch)
 		}
 		if err != nil {
 			errs = append(errs, fmt.Errorf("epoch %d: %w", number, err))
@@ -287,9 +294,33 @@ func reconcileEpochs(ctx context.Context, node reconciledNode, chainID string, e
 	return errors.Join(errs...)
 }
 
-func lacksCertificate(state State, certificate *chain.Certificate) bool {
-	if certificate == nil || state == StateSucceeded || state == StateCertified {
-		return false
+// sendMessages makes concurrent calls, so that they share the node's commits. It returns the first error.
+func sendMessages(ctx context.Context, node reconciledNode, epoch ChainEpoch) error {
+	var firstError error
+	for indexes := range slices.Chunk(slices.Sorted(maps.Keys(epoch.Messages)), maxConcurrentMessages) {
+		var calls sync.WaitGroup
+		errs := make([]error, len(indexes))
+		for offset, index := range indexes {
+			calls.Go(func() {
+				errs[offset] = node.ReleaseMessage(ctx, epoch.Announcement.Epoch, index, epoch.Messages[index])
+			})
+		}
+		calls.Wait()
+		firstError = cmp.Or(firstError, cmp.Or(errs...))
 	}
-	return state != StateFailed || certificate.Outcome == chain.OutcomeSuccess
+	return firstError
 }
+
+// lacksCertificate also holds for a key that the node has from its peers, if only the chain's certificate adopts the epoch.
+func lacksCertificate(summary EpochSummary, epoch ChainEpoch) bool {
+	switch {
+	case epoch.Certificate == nil:
+		return false
+	case epoch.Certificate.Outcome != chain.OutcomeSuccess:
+		return summary.State != StateFailed && !summary.State.hasKey()
+	default:
+		return !summary.State.hasKey() || (epoch.Announcement.NeedsInclusion() && !summary.Included)
+	}
+}
+
+func (s State) hasKey() bool { return s == StateSucceeded || s == StateCertified }

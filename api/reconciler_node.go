@@ -16,7 +16,7 @@ type epochWriter interface {
 }
 
 // EmbeddedNode is the part of *tuvara.Node that a Reconciler calls. If the node also has that type's PatchValidators, the
-// Reconciler calls it in place of PutValidators where it can.
+// Reconciler calls it in place of PutValidators where it can. Only a chain with messages needs ReleaseMessage.
 type EmbeddedNode interface {
 	epochWriter
 	GetStatus() Status
@@ -31,6 +31,11 @@ type reconciledNode interface {
 	ListEpochs(ctx context.Context, limit int) ([]EpochSummary, error)
 	PutValidators(ctx context.Context, registry chain.Registry) error
 	PatchValidators(ctx context.Context, change chain.RegistryChange) error
+	messageReleaser
+}
+
+type messageReleaser interface {
+	ReleaseMessage(ctx context.Context, epoch, index uint64, message []byte) error
 }
 
 // embeddedAdapter gives an EmbeddedNode the signatures of Client.
@@ -53,6 +58,13 @@ func (a embeddedAdapter) PatchValidators(_ context.Context, change chain.Registr
 		PatchValidators(chain.RegistryChange) error
 	}); canPatch {
 		return node.PatchValidators(change)
+	}
+	return errors.ErrUnsupported
+}
+
+func (a embeddedAdapter) ReleaseMessage(ctx context.Context, epoch, index uint64, message []byte) error {
+	if node, canRelease := a.EmbeddedNode.(messageReleaser); canRelease {
+		return node.ReleaseMessage(ctx, epoch, index, message)
 	}
 	return errors.ErrUnsupported
 }

@@ -238,6 +238,12 @@ func (a *Announcement) validateBeaconPeriod() error {
 // IsChainPaced reports whether the chain, and not the clock, makes the epoch's rounds due.
 func (a *Announcement) IsChainPaced() bool { return a.BeaconPeriod == ChainPaced }
 
+// NeedsInclusion reports whether the epoch's handover waits until a node's own chain node has sent it the success certificate.
+// A chain-paced epoch's first round proves instead that the chain has adopted it.
+func (a *Announcement) NeedsInclusion() bool {
+	return a.ProtocolVersion >= ProtocolVersion3 && !a.IsChainPaced()
+}
+
 func (a *Announcement) validateAnnouncedAt() error {
 	switch {
 	case a.AnnouncedAt.IsZero():

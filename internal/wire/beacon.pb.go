@@ -33,6 +33,7 @@ type BeaconFrame struct {
 	//	*BeaconFrame_Request
 	//	*BeaconFrame_HighestRound
 	//	*BeaconFrame_RelayedPartial
+	//	*BeaconFrame_Attestation
 	Payload       isBeaconFrame_Payload `protobuf_oneof:"payload"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -134,6 +135,15 @@ func (x *BeaconFrame) GetRelayedPartial() *BeaconRelayedPartial {
 	return nil
 }
 
+func (x *BeaconFrame) GetAttestation() *AttestationFrame {
+	if x != nil {
+		if x, ok := x.Payload.(*BeaconFrame_Attestation); ok {
+			return x.Attestation
+		}
+	}
+	return nil
+}
+
 type isBeaconFrame_Payload interface {
 	isBeaconFrame_Payload()
 }
@@ -161,6 +171,12 @@ type BeaconFrame_RelayedPartial struct {
 	RelayedPartial *BeaconRelayedPartial `protobuf:"bytes,7,opt,name=relayed_partial,json=relayedPartial,proto3,oneof"`
 }
 
+type BeaconFrame_Attestation struct {
+	// Only on the mesh, and without epoch and round. The fourth release charges five times as much for an unknown payload of
+	// MeshFrame as for one of this message.
+	Attestation *AttestationFrame `protobuf:"bytes,10,opt,name=attestation,proto3,oneof"`
+}
+
 func (*BeaconFrame_PartialSignature) isBeaconFrame_Payload() {}
 
 func (*BeaconFrame_GroupSignature) isBeaconFrame_Payload() {}
@@ -170,6 +186,8 @@ func (*BeaconFrame_Request) isBeaconFrame_Payload() {}
 func (*BeaconFrame_HighestRound) isBeaconFrame_Payload() {}
 
 func (*BeaconFrame_RelayedPartial) isBeaconFrame_Payload() {}
+
+func (*BeaconFrame_Attestation) isBeaconFrame_Payload() {}
 
 // BeaconRequest asks for the group signature of a round that is due, or else for the receiver's partial signature.
 type BeaconRequest struct {
@@ -342,7 +360,7 @@ var File_beacon_proto protoreflect.FileDescriptor
 
 const file_beacon_proto_rawDesc = "" +
 	"\n" +
-	"\fbeacon.proto\x12\ttuvara.v1\"\xb9\x03\n" +
+	"\fbeacon.proto\x12\ttuvara.v1\x1a\x11attestation.proto\"\xfa\x03\n" +
 	"\vBeaconFrame\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12-\n" +
@@ -350,7 +368,9 @@ const file_beacon_proto_rawDesc = "" +
 	"\x0fgroup_signature\x18\x04 \x01(\fH\x00R\x0egroupSignature\x124\n" +
 	"\arequest\x18\x05 \x01(\v2\x18.tuvara.v1.BeaconRequestH\x00R\arequest\x12D\n" +
 	"\rhighest_round\x18\x06 \x01(\v2\x1d.tuvara.v1.BeaconHighestRoundH\x00R\fhighestRound\x12J\n" +
-	"\x0frelayed_partial\x18\a \x01(\v2\x1f.tuvara.v1.BeaconRelayedPartialH\x00R\x0erelayedPartialB\t\n" +
+	"\x0frelayed_partial\x18\a \x01(\v2\x1f.tuvara.v1.BeaconRelayedPartialH\x00R\x0erelayedPartial\x12?\n" +
+	"\vattestation\x18\n" +
+	" \x01(\v2\x1b.tuvara.v1.AttestationFrameH\x00R\vattestationB\t\n" +
 	"\apayloadJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
 	"J\x04\b\x0e\x10\x0fJ\x04\b\x0f\x10\x10R\n" +
 	"sync_queryR\rsynced_roundsR\x12last_round_requestR\n" +
@@ -384,16 +404,18 @@ var file_beacon_proto_goTypes = []any{
 	(*BeaconRequest)(nil),        // 1: tuvara.v1.BeaconRequest
 	(*BeaconHighestRound)(nil),   // 2: tuvara.v1.BeaconHighestRound
 	(*BeaconRelayedPartial)(nil), // 3: tuvara.v1.BeaconRelayedPartial
+	(*AttestationFrame)(nil),     // 4: tuvara.v1.AttestationFrame
 }
 var file_beacon_proto_depIdxs = []int32{
 	1, // 0: tuvara.v1.BeaconFrame.request:type_name -> tuvara.v1.BeaconRequest
 	2, // 1: tuvara.v1.BeaconFrame.highest_round:type_name -> tuvara.v1.BeaconHighestRound
 	3, // 2: tuvara.v1.BeaconFrame.relayed_partial:type_name -> tuvara.v1.BeaconRelayedPartial
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	4, // 3: tuvara.v1.BeaconFrame.attestation:type_name -> tuvara.v1.AttestationFrame
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_beacon_proto_init() }
@@ -401,12 +423,14 @@ func file_beacon_proto_init() {
 	if File_beacon_proto != nil {
 		return
 	}
+	file_attestation_proto_init()
 	file_beacon_proto_msgTypes[0].OneofWrappers = []any{
 		(*BeaconFrame_PartialSignature)(nil),
 		(*BeaconFrame_GroupSignature)(nil),
 		(*BeaconFrame_Request)(nil),
 		(*BeaconFrame_HighestRound)(nil),
 		(*BeaconFrame_RelayedPartial)(nil),
+		(*BeaconFrame_Attestation)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

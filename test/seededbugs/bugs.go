@@ -121,7 +121,7 @@ var bugs = []bug{
 	{"beacon/signs_at_the_successors_start", beaconDirectory + "last_round.go", ".Add(-time.Nanosecond)", ".Add(0 * time.Nanosecond)", "beaconservice.TestRoundsStopAtTheNextEpochAndArePruned"},
 	{"beacon/signs_for_non_members", beaconDirectory + "machine.go", "case e.isMemberRoute(from):", "case from.IsMesh:", "beaconsim.TestRandomChainPacedScenarios"},
 	{"beacon/signs_in_standby", "internal/service/beaconservice/epochs.go", "snapshot.IsStandby", "false", "beaconservice.TestStandbyMemberSignsNothing"},
-	{"beacon/accepts_unverified_aggregate", beaconDirectory + "jobs.go", " && j.keys.Verify(j.pending.Round, signature)", "", "beaconservice.TestInvalidSignaturesAreIgnored"},
+	{"beacon/accepts_unverified_aggregate", "internal/protocol/threshold/aggregation.go", " && a.Keys.Verify(a.Subject, signature)", "", "beaconservice.TestInvalidSignaturesAreIgnored"},
 	{"beacon/serves_early", beaconDirectory + "ticker.go", "marks.accepted = marks.due", "marks.accepted = marks.due + 1", "beaconservice.TestPartialsFromClocksAheadAreKeptButNotServedEarly"},
 	{"beacon/pushes_nothing", beaconDirectory + "peers.go", "link.IsTree && !isCatchingUp", "false && !isCatchingUp", "beaconsim.TestHealthyRoundNeedsNoRequest"},
 	{"beacon/has_no_regional_collectors", beaconDirectory + "collectors.go", "(isDirect || precedingCount < collectorCount)", "isDirect", "beaconsim.TestRoundTakesOneWideAreaHop"},

@@ -2,6 +2,7 @@ package apiserver
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"math"
 	"net/http"
 	"strconv"
@@ -77,6 +78,18 @@ func (h handlers) releaseRound(request *http.Request, epoch uint64) (api.Release
 	}
 	mark, err := h.node.ReleaseCeremonyRound(request.Context(), epoch, *body.Round, ceremonyID)
 	return api.ReleaseReply{Round: mark}, err
+}
+
+func (h handlers) releaseMessage(request *http.Request, epoch uint64) (api.MessageReply, error) {
+	index, err := parseNumber("index", request.PathValue("index"))
+	if err != nil {
+		return api.MessageReply{}, err
+	}
+	message, err := parseSignMessage(request, maxSignBodySize)
+	if err != nil {
+		return api.MessageReply{}, err
+	}
+	return api.MessageReply{MessageHash: sha256.Sum256(message)}, h.node.ReleaseMessage(request.Context(), epoch, index, message)
 }
 
 func (h handlers) getEvidence(_ *http.Request, epoch uint64) (api.EvidenceReply, error) {

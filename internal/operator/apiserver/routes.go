@@ -19,11 +19,13 @@ import (
 // Node is the part of tuvara.Node that the routes call.
 type Node interface {
 	Beacon
+	Proofs
 	AnnounceEpoch(ctx context.Context, announcement *chain.Announcement) (chain.Hash, error)
 	CancelEpoch(ctx context.Context, epoch uint64) error
 	PutCertificate(ctx context.Context, certificate *chain.Certificate) error
 	ReleaseRound(ctx context.Context, epoch, round uint64) (uint64, error)
 	ReleaseCeremonyRound(ctx context.Context, epoch, round uint64, ceremonyID chain.Hash) (uint64, error)
+	ReleaseMessage(ctx context.Context, epoch, index uint64, message []byte) error
 	GetEpoch(epoch uint64) (api.Epoch, error)
 	ListEpochs(limit int) ([]api.EpochSummary, error)
 	GetAnnouncement(epoch uint64) (*chain.Announcement, error)
@@ -69,7 +71,7 @@ type Route struct {
 // ListRoutes returns every operation of the API.
 func ListRoutes(config Config) []Route {
 	h := handlers{config.Node}
-	return slices.Concat(listMonitoringRoutes(h.node.CheckReady, config.Metrics), listBeaconRoutes(h.node, config.Clock), listProfileRoutes(h), []Route{
+	return slices.Concat(listMonitoringRoutes(h.node.CheckReady, config.Metrics), listBeaconRoutes(h.node, config.Clock), listProofRoutes(config.Node), listProfileRoutes(h), []Route{
 		{http.MethodGet, "/v1/epochs", limitMemory(serveJSON(h.listEpochs), "limit")},
 		{http.MethodGet, "/v1/epochs/{epoch}", limitMemory(serveEpochValue(h.node.GetEpoch))},
 		{http.MethodPut, "/v1/epochs/{epoch}", serveEpochJSON(h.announceEpoch)},
@@ -78,6 +80,7 @@ func ListRoutes(config Config) []Route {
 		{http.MethodGet, "/v1/epochs/{epoch}/certificate", crossOriginHandler{limitMemory(serveEpochValue(h.node.GetCertificate))}},
 		{http.MethodPut, "/v1/epochs/{epoch}/certificate", serveEpochJSON(h.putCertificate)},
 		{http.MethodPut, "/v1/epochs/{epoch}/release", serveEpochJSON(h.releaseRound)},
+		{http.MethodPut, "/v1/epochs/{epoch}/messages/{index}", serveEpochJSON(h.releaseMessage)},
 		{http.MethodGet, "/v1/epochs/{epoch}/evidence", limitMemory(serveEpochJSON(h.getEvidence))},
 		{http.MethodGet, "/v1/epochs/{epoch}/transcript", limitMemory(serveEpochJSON(h.getTranscript))},
 		{http.MethodPost, "/v1/epochs/{epoch}/sign", serveEpochJSON(h.signMessage)},

@@ -1,12 +1,11 @@
 package beacon
 
 import (
-	"crypto/sha256"
-	"encoding/binary"
 	"slices"
 	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/protocol/threshold"
 )
 
 // collectorSet holds one round's collectors, as this node sees them.
@@ -40,9 +39,7 @@ func (t *peerTable) rankCollectors(p *pendingRound, count int) []Route {
 
 func rankMember(p *pendingRound, index int) rankedRoute {
 	id := p.epoch.Announcement.Members[index].ID
-	input := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(make([]byte, 0, sha256.BlockSize), p.Epoch), p.Round)
-	digest := sha256.Sum256(append(input, id[:]...))
-	return rankRoute(Route{Peer: id, IsMesh: true}, binary.BigEndian.Uint64(digest[:]), p.epoch.committee.GetWeight(index+1))
+	return rankedRoute{Route{Peer: id, IsMesh: true}, threshold.RankMember(p.Epoch, p.Round, id, p.epoch.committee.GetWeight(index+1))}
 }
 
 // splitByRank divides routes to members into the first count in the round's order, and the others.

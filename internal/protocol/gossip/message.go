@@ -35,8 +35,9 @@ type Topic uint32
 
 // The topics. Their values are part of the wire format.
 const (
-	TopicBeacon Topic = 1
-	TopicHealth Topic = 2
+	TopicBeacon      Topic = 1
+	TopicHealth      Topic = 2
+	TopicAttestation Topic = 3
 )
 
 // LinkStatus is the role of one end of a link.

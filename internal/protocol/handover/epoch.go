@@ -44,8 +44,8 @@ func (e Epoch) getScheduledStart() time.Time {
 	return e.Start
 }
 
-// hasStartedItself reports whether the epoch has started at now, whatever the later epochs are.
-func (e Epoch) hasStartedItself(now time.Time) bool {
+// HasStartedItself reports whether the epoch has started at now, whatever the later epochs are.
+func (e Epoch) HasStartedItself(now time.Time) bool {
 	if start := e.getScheduledStart(); !start.IsZero() {
 		return !start.After(now)
 	}

@@ -115,7 +115,7 @@ type roleAssigner struct {
 func (a *roleAssigner) assignRole(epoch Epoch) PlannedEpoch {
 	later := a.later
 	planned := PlannedEpoch{Epoch: epoch, End: a.end, IsSuperseded: later.eligible > 0, KeepsTranscript: true, KeepsRounds: true}
-	planned.HasStarted = planned.IsSuperseded || epoch.hasStartedItself(a.now)
+	planned.HasStarted = planned.IsSuperseded || epoch.HasStartedItself(a.now)
 	if epoch.IsEligible() {
 		a.end = epoch.getScheduledStart()
 	}

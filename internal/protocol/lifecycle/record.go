@@ -15,6 +15,8 @@ type Record struct {
 	IsTranscriptPruned, AreRoundsPruned bool
 	// AreRoundsResumed means that the epoch has returned to retention since its rounds were pruned, so it may hold new ones.
 	AreRoundsResumed bool
+	// IsIncluded means that the own chain node has supplied the success certificate. It is recorded only if the announcement NeedsInclusion.
+	IsIncluded bool
 }
 
 // NewRecord returns the record of an epoch that has just been announced.
@@ -31,7 +33,7 @@ func (r Record) HoldsRounds() bool { return r.HasKey() && (!r.AreRoundsPruned ||
 // Change is one atomic update of a stored epoch.
 type Change int
 
-// The changes. Only the first five can be requested.
+// The changes. Only the first six can be requested.
 const (
 	ChangeAnnouncement Change = iota + 1
 	// ChangeSuccess and ChangeFailure copy the outcome of a stored certificate to the index.
@@ -40,6 +42,8 @@ const (
 	ChangeCancellation
 	// ChangeStart records that this node has verified a round of a chain-paced epoch.
 	ChangeStart
+	// ChangeInclusion sets Record.IsIncluded.
+	ChangeInclusion
 	// ChangePruneTranscript also deletes the transcript.
 	ChangePruneTranscript
 	ChangePruneRounds
@@ -49,7 +53,7 @@ const (
 
 var changeNames = map[Change]string{
 	ChangeAnnouncement: "announcement", ChangeSuccess: "success", ChangeFailure: "failure",
-	ChangeCancellation: "cancellation", ChangeStart: "start",
+	ChangeCancellation: "cancellation", ChangeStart: "start", ChangeInclusion: "inclusion",
 	ChangePruneTranscript: "transcript pruning", ChangePruneRounds: "round pruning",
 	ChangeResumeTranscript: "transcript resumption", ChangeResumeRounds: "round resumption",
 }
@@ -79,6 +83,8 @@ func (r Record) Apply(change Change) Record {
 		// A round proves the key, also if a crash has lost ChangeSuccess.
 		r.Outcome = chain.OutcomeSuccess
 		r.HasVerifiedRound = true
+	case ChangeInclusion:
+		r.IsIncluded = true
 	case ChangePruneTranscript:
 		r.IsTranscriptPruned = true
 	case ChangeResumeTranscript:

@@ -98,6 +98,8 @@ func (e *entry) isFulfilled(request *pendingRequest) bool {
 		return e.record.IsCancelled && !e.runner.canSign()
 	case ChangeStart:
 		return e.record.HasVerifiedRound
+	case ChangeInclusion:
+		return e.record.IsIncluded
 	case ChangeSuccess, ChangeFailure:
 		// Without the index, a restart could omit the epoch from the plan, and never read its certificate.
 		return request.adoption != adoptionSent && !e.needsAdoption(request) && e.storage.indexed.Outcome == e.record.Outcome

@@ -54,6 +54,8 @@ func (m *Machine) selectChange(e *entry) Change {
 		return ChangeCancellation
 	case e.storage.indexed.Outcome != e.record.Outcome:
 		return GetOutcomeChange(e.record.Outcome)
+	case requests.findRequest(ChangeInclusion) != nil:
+		return ChangeInclusion
 	case m.phase == phaseRunning:
 		return e.selectRetentionChange()
 	default:

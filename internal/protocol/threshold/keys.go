@@ -5,6 +5,8 @@
 package threshold
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"math"
 	"sync"
 
@@ -45,6 +47,13 @@ func SelectEncoding(announcement *chain.Announcement) bls.Encoding {
 // without replacement, so a member gains nothing by splitting its weight. Equal weights keep the order of uniform.
 func ComputeRank(uniform uint64, weight committee.Weight) float64 {
 	return -math.Log1p(-float64(uniform)/(1<<64)) / float64(weight)
+}
+
+// RankMember returns a member's rank in the order of the collectors of an epoch's subject with the given number.
+func RankMember(epoch, number uint64, id chain.ValidatorID, weight committee.Weight) float64 {
+	input := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(make([]byte, 0, sha256.BlockSize), epoch), number)
+	digest := sha256.Sum256(append(input, id[:]...))
+	return ComputeRank(binary.BigEndian.Uint64(digest[:]), weight)
 }
 
 // BLSKeys implements Keys for signed bytes. It is safe for concurrent use.

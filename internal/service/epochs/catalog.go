@@ -34,6 +34,7 @@ const (
 	tagDescriptor       indexTag = 'a'
 	tagCancelled        indexTag = 'c'
 	tagFailure          indexTag = 'f'
+	tagIncluded         indexTag = 'i'
 	tagRoundsResumed    indexTag = 'q'
 	tagRoundsPruned     indexTag = 'r'
 	tagSuccess          indexTag = 's'
@@ -43,7 +44,7 @@ const (
 	tagPeriodConfirmed   indexTag = 'k'
 	tagProvisionalPeriod indexTag = 'p'
 
-	tagCount      = 14
+	tagCount      = 15
 	positionSize  = 16
 	indexPageSize = 256
 )
@@ -53,7 +54,7 @@ var tagByChange = map[lifecycle.Change]indexTag{
 	lifecycle.ChangeSuccess: tagSuccess, lifecycle.ChangeFailure: tagFailure,
 	lifecycle.ChangeCancellation: tagCancelled, lifecycle.ChangeStart: tagVerifiedRound,
 	lifecycle.ChangePruneTranscript: tagTranscriptPruned, lifecycle.ChangePruneRounds: tagRoundsPruned,
-	lifecycle.ChangeResumeRounds: tagRoundsResumed,
+	lifecycle.ChangeResumeRounds: tagRoundsResumed, lifecycle.ChangeInclusion: tagIncluded,
 }
 
 // Store is the node's database.

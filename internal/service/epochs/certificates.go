@@ -57,7 +57,11 @@ func (m *Manager) PutCertificate(ctx context.Context, certificate *chain.Certifi
 	if err != nil {
 		return err
 	}
-	return m.runRequest(ctx, request)
+	err = m.runRequest(ctx, request)
+	if err != nil || request.Change != lifecycle.ChangeSuccess || !request.Announcement.NeedsInclusion() {
+		return err
+	}
+	return m.runRequest(ctx, lifecycle.Request{RequestKey: lifecycle.RequestKey{Epoch: request.Epoch, Change: lifecycle.ChangeInclusion}})
 }
 
 // verifyCertificate returns the request that stores a valid certificate, and with a schedule its announcement.

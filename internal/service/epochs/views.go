@@ -138,12 +138,17 @@ func (m *Manager) GetSigningKey(number uint64) (SigningKey, error) {
 
 const deferredShareReason = "the epoch has ended; this node obtains its share when a round or a signature needs it"
 
+// RequestShare makes this member obtain its share of an epoch, if it has deferred that. It does not block.
+func (m *Manager) RequestShare(number uint64) {
+	m.handleEvent(func(now timing.Instant) lifecycle.Output { return m.machine.HandleShareRequest(now, number) })
+}
+
 // RequestSigningKey is [Manager.GetSigningKey] for a client. It also makes this member obtain a deferred share.
 func (m *Manager) RequestSigningKey(number uint64) (SigningKey, error) {
 	if found, _ := m.findEpoch(number); !found.IsShareDeferred {
 		return m.GetSigningKey(number)
 	}
-	m.handleEvent(func(now timing.Instant) lifecycle.Output { return m.machine.HandleShareRequest(now, number) })
+	m.RequestShare(number)
 	return SigningKey{}, api.Errorf(api.ErrConflict, "epoch %d is in state certified: this node requests the transcript, obtains its share if a member retains it, "+
 		"and signs in state succeeded", number)
 }

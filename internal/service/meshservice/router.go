@@ -13,7 +13,7 @@ import (
 const unusableFrameCost = time.Millisecond
 
 // Receiver is a service that handles one payload type of wire.MeshFrame. Its methods are called like Handler's.
-type Receiver[Frame wire.CeremonyFrame | wire.BeaconFrame | wire.MemberReport] interface {
+type Receiver[Frame wire.CeremonyFrame | wire.BeaconFrame | wire.AttestationFrame | wire.MemberReport] interface {
 	PeerConnected(chain.ValidatorID)
 	PeerDisconnected(chain.ValidatorID)
 	HandleFrame(ctx context.Context, peer chain.ValidatorID, frame *Frame) error
@@ -22,11 +22,12 @@ type Receiver[Frame wire.CeremonyFrame | wire.BeaconFrame | wire.MemberReport] i
 // Router is the Handler that decodes each mesh frame and passes it to the service that it belongs to.
 type Router struct {
 	// Ceremonies is called through QueueEvent, which is EventQueue.AddEvent. So its error cannot close the connection.
-	Ceremonies Receiver[wire.CeremonyFrame]
-	QueueEvent func(peer chain.ValidatorID, size int, run func())
-	Beacon     Receiver[wire.BeaconFrame]
-	Members    Receiver[wire.MemberReport]
-	Charge     func(peer chain.ValidatorID, cost time.Duration)
+	Ceremonies   Receiver[wire.CeremonyFrame]
+	QueueEvent   func(peer chain.ValidatorID, size int, run func())
+	Beacon       Receiver[wire.BeaconFrame]
+	Attestations Receiver[wire.AttestationFrame]
+	Members      Receiver[wire.MemberReport]
+	Charge       func(peer chain.ValidatorID, cost time.Duration)
 	// HandleEarliestRecord is called before the payload of the same frame is passed on. An error closes the connection.
 	HandleEarliestRecord func(peer chain.ValidatorID, record *wire.GossipRecord) error
 }
@@ -35,6 +36,7 @@ type Router struct {
 func (r Router) PeerConnected(peer chain.ValidatorID) {
 	r.QueueEvent(peer, 0, func() { r.Ceremonies.PeerConnected(peer) })
 	r.Beacon.PeerConnected(peer)
+	r.Attestations.PeerConnected(peer)
 	r.Members.PeerConnected(peer)
 }
 
@@ -42,6 +44,7 @@ func (r Router) PeerConnected(peer chain.ValidatorID) {
 func (r Router) PeerDisconnected(peer chain.ValidatorID) {
 	r.QueueEvent(peer, 0, func() { r.Ceremonies.PeerDisconnected(peer) })
 	r.Beacon.PeerDisconnected(peer)
+	r.Attestations.PeerDisconnected(peer)
 	r.Members.PeerDisconnected(peer)
 }
 
@@ -67,6 +70,9 @@ func (r Router) HandleFrame(ctx context.Context, peer chain.ValidatorID, payload
 		})
 		return nil
 	case *wire.MeshFrame_Beacon:
+		if attestation := content.Beacon.GetAttestation(); attestation != nil {
+			return r.Attestations.HandleFrame(ctx, peer, attestation)
+		}
 		return r.Beacon.HandleFrame(ctx, peer, content.Beacon)
 	case *wire.MeshFrame_Member:
 		return r.Members.HandleFrame(ctx, peer, content.Member)

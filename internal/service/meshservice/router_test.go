@@ -10,7 +10,7 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/wire"
 )
 
-type countingReceiver[Frame wire.CeremonyFrame | wire.BeaconFrame | wire.MemberReport] struct{ peerCount, frameCount int }
+type countingReceiver[Frame wire.CeremonyFrame | wire.BeaconFrame | wire.AttestationFrame | wire.MemberReport] struct{ peerCount, frameCount int }
 
 func (r *countingReceiver[Frame]) PeerConnected(chain.ValidatorID)    { r.peerCount++ }
 func (r *countingReceiver[Frame]) PeerDisconnected(chain.ValidatorID) { r.peerCount-- }
@@ -24,12 +24,13 @@ func runAtOnce(_ chain.ValidatorID, _ int, run func()) { run() }
 
 func TestRouterDispatchesKnownPayloadsAndChargesOthers(t *testing.T) {
 	type outcome struct {
-		ceremonyCount, beaconCount, memberCount int
-		isCharged, isError                      bool
+		ceremonyCount, beaconCount, attestationCount, memberCount int
+		isCharged, isError                                        bool
 	}
 	for payload, expected := range map[string]outcome{
 		"\x0a\x00":         {ceremonyCount: 1},
 		"\x12\x00":         {beaconCount: 1},
+		"\x12\x02\x52\x00": {attestationCount: 1},
 		"\x42\x00":         {memberCount: 1},
 		"":                 {isCharged: true},
 		"\x7a\x00":         {isCharged: true},
@@ -37,18 +38,21 @@ func TestRouterDispatchesKnownPayloadsAndChargesOthers(t *testing.T) {
 		"\x0a\x00\x0a\x00": {isCharged: true, isError: true},
 	} {
 		ceremonies, beacon := &countingReceiver[wire.CeremonyFrame]{}, &countingReceiver[wire.BeaconFrame]{}
-		members := &countingReceiver[wire.MemberReport]{}
+		attestations, members := &countingReceiver[wire.AttestationFrame]{}, &countingReceiver[wire.MemberReport]{}
 		var charged time.Duration
-		router := Router{Ceremonies: ceremonies, QueueEvent: runAtOnce, Beacon: beacon, Members: members, Charge: func(_ chain.ValidatorID, cost time.Duration) { charged += cost }}
+		router := Router{
+			Ceremonies: ceremonies, QueueEvent: runAtOnce, Beacon: beacon, Attestations: attestations, Members: members,
+			Charge: func(_ chain.ValidatorID, cost time.Duration) { charged += cost },
+		}
 		router.PeerConnected(chain.ValidatorID{1})
 		router.PeerConnected(chain.ValidatorID{2})
 		router.PeerDisconnected(chain.ValidatorID{2})
 		err := router.HandleFrame(t.Context(), chain.ValidatorID{1}, []byte(payload))
-		if actual := (outcome{ceremonies.frameCount, beacon.frameCount, members.frameCount, charged > 0, err != nil}); actual != expected {
+		if actual := (outcome{ceremonies.frameCount, beacon.frameCount, attestations.frameCount, members.frameCount, charged > 0, err != nil}); actual != expected {
 			t.Errorf("payload %x gives %+v, expected %+v", payload, actual, expected)
 		}
-		if ceremonies.peerCount != 1 || beacon.peerCount != 1 || members.peerCount != 1 {
-			t.Errorf("the receivers count %d, %d and %d peers, expected 1", ceremonies.peerCount, beacon.peerCount, members.peerCount)
+		if ceremonies.peerCount != 1 || beacon.peerCount != 1 || attestations.peerCount != 1 || members.peerCount != 1 {
+			t.Errorf("the receivers count %d, %d, %d and %d peers, expected 1", ceremonies.peerCount, beacon.peerCount, attestations.peerCount, members.peerCount)
 		}
 	}
 }

@@ -43,14 +43,15 @@ type Service struct {
 	tasks     sync.WaitGroup
 	timer     *clock.WakeTimer
 
-	mutex                         sync.Mutex
-	isStarted, isStopped          bool
-	initialPeers, initialRequests []chain.ValidatorID // set before Run
-	machine                       *mesh.Machine
-	lastConnectionID              uint64
-	connections                   map[mesh.Connection]*transport.Conn // active and held
-	sessions                      map[chain.ValidatorID]*session
-	dialCancellations             map[chain.ValidatorID]context.CancelFunc
+	mutex                   sync.Mutex
+	isStarted, isStopped    bool
+	plannedPeers, heldPeers []chain.ValidatorID // together the expected ones
+	initialRequests         []chain.ValidatorID // set before Run
+	machine                 *mesh.Machine
+	lastConnectionID        uint64
+	connections             map[mesh.Connection]*transport.Conn // active and held
+	sessions                map[chain.ValidatorID]*session
+	dialCancellations       map[chain.ValidatorID]context.CancelFunc
 }
 
 // NewService registers the Service as the transport's receiver of mesh connections. Call it before the transport runs.
@@ -78,7 +79,7 @@ func NewService(config Config) *Service {
 func (s *Service) Run(ctx context.Context) error {
 	s.handleEvent(func(now time.Duration) mesh.Output {
 		s.isStarted = true
-		return s.applyPeers(now, s.initialPeers)
+		return s.applyPeers(now)
 	})
 	s.RequestConnections(s.initialRequests)
 	<-ctx.Done()
@@ -91,17 +92,25 @@ func (s *Service) Run(ctx context.Context) error {
 func (s *Service) SetPeers(peers []chain.ValidatorID) {
 	s.config.Transport.SetMemberCount(len(peers))
 	s.handleEvent(func(now time.Duration) mesh.Output {
-		if !s.isStarted {
-			s.initialPeers = slices.Clone(peers)
-			return mesh.Output{}
-		}
-		return s.applyPeers(now, peers)
+		s.plannedPeers = slices.Clone(peers)
+		return s.applyPeers(now)
+	})
+}
+
+// HoldPeers replaces the peers that are expected besides those of SetPeers. It keeps the slice.
+func (s *Service) HoldPeers(peers []chain.ValidatorID) {
+	s.handleEvent(func(now time.Duration) mesh.Output {
+		s.heldPeers = peers
+		return s.applyPeers(now)
 	})
 }
 
 // applyPeers requires the mutex.
-func (s *Service) applyPeers(now time.Duration, peers []chain.ValidatorID) mesh.Output {
-	output := s.machine.SetPeers(now, peers)
+func (s *Service) applyPeers(now time.Duration) mesh.Output {
+	if !s.isStarted {
+		return mesh.Output{}
+	}
+	output := s.machine.SetPeers(now, slices.Concat(s.plannedPeers, s.heldPeers))
 	for connection, conn := range s.connections {
 		conn.SetUnsolicited(!s.machine.IsExpected(connection.Peer))
 	}

@@ -14,7 +14,7 @@ import (
 const finalRoundCount = 2
 
 // followBeacon reads every round across the handovers, up to finalRoundCount rounds after the last epoch's start. It then
-// reads them all again, for the check of G10.
+// reads them all again, for the check of G10, and verifies the handovers.
 func (r *run) followBeacon(ctx context.Context, o *observer.Observer, report *observer.Report) error {
 	readers := manifest.Subtract(r.network.SelectEvenly(observer.BeaconReaderCount), r.pastOffline)
 	if len(readers) == 0 || !slices.ContainsFunc(report.Epochs, hasKey) {
@@ -41,7 +41,7 @@ func (r *run) followBeacon(ctx context.Context, o *observer.Observer, report *ob
 			}
 		}
 	}
-	return nil
+	return o.VerifyHandovers(ctx, report, readers)
 }
 
 // readEpochRounds returns the number of rounds that it read of epochs[index].

@@ -151,18 +151,15 @@ func (c *ObserveConfig) runEpochs(ctx context.Context, o *observer.Observer, rep
 		}
 		blocks.AdoptResult(result)
 	}
-	if c.BeaconPeriod != chain.ChainPaced {
-		return nil
-	}
 	if err := blocks.WaitForBlocks(ctx, c.FinalBlockCount); err != nil {
 		return err
 	}
 	blocks.SetHalted(true)
-	return readReleasedRounds(ctx, o, report, blocks, down)
+	return readResults(ctx, o, report, blocks, down)
 }
 
-// readReleasedRounds reads from nodes that reply now, because another program may have stopped any of them.
-func readReleasedRounds(ctx context.Context, o *observer.Observer, report *observer.Report, blocks *observer.Chain, down []manifest.Node) error {
+// readResults verifies the released rounds and the handovers. It reads from nodes that reply now, because another program may have stopped any of them.
+func readResults(ctx context.Context, o *observer.Observer, report *observer.Report, blocks *observer.Chain, down []manifest.Node) error {
 	var readers []manifest.Node
 	for _, node := range manifest.Subtract(o.Manifest.SelectEvenly(observer.BeaconReaderCount), down) {
 		if o.Connect(node).CheckLive(ctx) == nil {
@@ -175,12 +172,15 @@ func readReleasedRounds(ctx context.Context, o *observer.Observer, report *obser
 	for _, index := range report.ListRetainedEpochs() {
 		epoch := &report.Epochs[index]
 		roundCount := blocks.CountRounds(epoch.Epoch)
+		if roundCount == 0 {
+			continue
+		}
 		if err := o.ReadReleasedRounds(ctx, epoch.Epoch, 1, roundCount, readers, func(api.BeaconRound) {}); err != nil {
 			return err
 		}
 		epoch.RoundCount = roundCount
 	}
-	return nil
+	return o.VerifyHandovers(ctx, report, readers)
 }
 
 func (c *ObserveConfig) runEpoch(ctx context.Context, o *observer.Observer, epochIndex int, down []manifest.Node) (*observer.EpochResult, error) {

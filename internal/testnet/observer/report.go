@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tuvara-chain/tuvara/api"
+	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/testnet/history"
 )
 
@@ -62,6 +63,10 @@ type EpochReport struct {
 	DialCount         uint64  `json:"dial_count"`
 	// RoundCount is the number of beacon rounds that were read and verified.
 	RoundCount uint64 `json:"round_count"`
+	// HandoverVerified means that the previous committee's signature of this epoch was read and verified.
+	HandoverVerified bool `json:"handover_verified"`
+
+	announcement *chain.Announcement
 }
 
 // String summarizes the epoch in one line.

@@ -101,6 +101,7 @@ func (o *Observer) copyReply(ctx context.Context, node manifest.Node, path strin
 // the key. Only errors of the required members count.
 func (w *Watch) completeResult(ctx context.Context, result *EpochResult, plan Plan, required []manifest.Node) error {
 	result.AnnouncedAt, result.Announcement = w.announcedAt, w.Announcement
+	result.Report.announcement = w.Announcement
 	transcriptMembers := required[:min(len(required), plan.TranscriptCount)]
 	// A transcript has several megabytes, so recording all at once would exceed the request timeout.
 	transcriptSlots := make(chan struct{}, min(runtime.GOMAXPROCS(0), maxConcurrentTranscripts))
@@ -130,9 +131,12 @@ func (w *Watch) completeResult(ctx context.Context, result *EpochResult, plan Pl
 	if result.Report.Outcome != api.StateSucceeded {
 		return err
 	}
-	signatureError := w.verifyThresholdSignature(ctx, required)
-	result.Report.SignatureVerified = signatureError == nil
-	return errors.Join(err, signatureError)
+	certificate, signatureError := w.verifyThresholdSignature(ctx, required)
+	if signatureError != nil {
+		return errors.Join(err, signatureError)
+	}
+	result.Report.SignatureVerified = true
+	return errors.Join(err, w.includeCertificate(ctx, certificate, plan.Down))
 }
 
 func (w *Watch) readFinalState(ctx context.Context, member manifest.Node, readsMetrics bool) (*Snapshot, error) {

@@ -16,22 +16,22 @@ import (
 
 // verifyThresholdSignature has each of signers sign a random message. It verifies every partial signature
 // against the certified polynomial, and the aggregate of a random threshold of them against the certified key.
-func (w *Watch) verifyThresholdSignature(ctx context.Context, signers []manifest.Node) error {
+func (w *Watch) verifyThresholdSignature(ctx context.Context, signers []manifest.Node) (*chain.Certificate, error) {
 	epoch, threshold := w.Announcement.Epoch, w.Announcement.Threshold
 	if weight := manifest.CollectWeights(w.Announcement).SumWeights(signers); weight < threshold {
-		return fmt.Errorf("members of weight %d can sign, but the threshold is %d", weight, threshold)
+		return nil, fmt.Errorf("members of weight %d can sign, but the threshold is %d", weight, threshold)
 	}
 	certificate, err := w.observer.Connect(signers[0]).GetCertificate(ctx, epoch)
 	if err != nil {
-		return fmt.Errorf("read the certificate of %s: %w", signers[0].Name, err)
+		return nil, fmt.Errorf("read the certificate of %s: %w", signers[0].Name, err)
 	}
 	groupKey, err := chain.VerifyCertificate(w.observer.Manifest.ChainID, w.Announcement, certificate)
 	if err != nil {
-		return fmt.Errorf("certificate of %s: %w", signers[0].Name, err)
+		return nil, fmt.Errorf("certificate of %s: %w", signers[0].Name, err)
 	}
 	polynomial, err := dkg.ParsePolynomial(certificate.Commitments)
 	if err != nil {
-		return fmt.Errorf("commitments of %s: %w", signers[0].Name, err)
+		return nil, fmt.Errorf("commitments of %s: %w", signers[0].Name, err)
 	}
 
 	message := []byte(cryptorand.Text())
@@ -41,7 +41,7 @@ func (w *Watch) verifyThresholdSignature(ctx context.Context, signers []manifest
 		return err
 	})
 	if err != nil {
-		return fmt.Errorf("no valid partial signature from %w", err)
+		return nil, fmt.Errorf("no valid partial signature from %w", err)
 	}
 	partials := slices.Concat(replies...)
 	rand.Shuffle(len(partials), func(i, j int) { partials[i], partials[j] = partials[j], partials[i] })
@@ -50,9 +50,9 @@ func (w *Watch) verifyThresholdSignature(ctx context.Context, signers []manifest
 		err = beacon.Verify(groupKey, beacon.UserMessage(message), signature)
 	}
 	if err != nil {
-		return fmt.Errorf("threshold signature under group key %s: %w", groupKey, err)
+		return nil, fmt.Errorf("threshold signature under group key %s: %w", groupKey, err)
 	}
-	return nil
+	return certificate, nil
 }
 
 // RequestPartials has member sign message, and verifies that it returns a valid signature for each of its shares.
