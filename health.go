@@ -30,7 +30,9 @@ type healthMonitor struct {
 	epochChanges  chan struct{}
 	secondProcess atomic.Pointer[secondProcess]
 	// disk is refreshed in the background, because a hung file system must not block a reader.
-	disk atomic.Pointer[health.Disk]
+	disk      atomic.Pointer[health.Disk]
+	host      atomic.Pointer[health.Host]
+	hostMeter *health.HostMeter
 
 	// mutex is held from the collection of facts to their evaluation, so that tracker gets them in order.
 	mutex   sync.Mutex
@@ -87,11 +89,14 @@ func (n *Node) openHealth() error {
 	})
 	n.health.epochChanges = make(chan struct{}, 1)
 	n.services = append(n.services, n.monitorHealth)
-	return n.examineDisk()
+	n.health.hostMeter = health.NewHostMeter()
+	return n.examineHost()
 }
 
-// examineDisk always returns nil: a failure becomes a health condition.
-func (n *Node) examineDisk() error {
+// examineHost always returns nil: a failure becomes a health condition.
+func (n *Node) examineHost() error {
+	host := n.health.hostMeter.MeasureHost(n.pacer.Stats().BurnCPU)
+	n.health.host.Store(&host)
 	n.health.disk.Store(health.ExamineDisk(n.config.DataDirectory, n.store.CheckFile))
 	return nil
 }
@@ -129,7 +134,7 @@ func (n *Node) monitorHealth(ctx context.Context) error {
 			isTick = false
 		case <-ticks:
 			isTick = true
-			examinations.TryGo(n.examineDisk)
+			examinations.TryGo(n.examineHost)
 			timer.Reset(health.TickInterval)
 		}
 	}
@@ -176,7 +181,7 @@ func (n *Node) addMemberProblems(view *api.Epoch, announcement *chain.Announceme
 func (n *Node) projectLoad(view *api.Epoch) health.Load {
 	dealingCount := view.CountDealers()
 	return health.Load{
-		DealingCount: dealingCount, Duration: n.pacer.ProjectMinimumDuration(dealingCount),
+		DealingCount: dealingCount, Duration: n.pacer.ProjectMinimumDuration(dealingCount, n.health.host.Load().Cores),
 		Timeout: view.CeremonyDeadline.Sub(view.CeremonyStart), IsPending: view.ShareIndex > 0 && view.State == api.StateRunning,
 	}
 }
@@ -185,6 +190,7 @@ func (n *Node) evaluateHealth() evaluation {
 	n.health.mutex.Lock()
 	defer n.health.mutex.Unlock()
 	facts := &health.Facts{ReadinessFacts: collectReadinessFacts(n), Now: n.clock.Now(), Network: n.config.Network, NoInbound: n.config.NoInbound}
+	facts.Host, facts.MeshPeerCount = *n.health.host.Load(), int(n.expectedMeshPeerCount.Load())
 	collector := factCollector{node: n, facts: facts}
 	collector.addEpochs()
 	collector.addRegistration()
@@ -280,7 +286,7 @@ func (c *factCollector) addLoad() {
 			load.DealingCount -= 2 * ((schedule.CommitteeSize - 1) / 3)
 		}
 	}
-	load.Duration = c.node.pacer.ProjectMinimumDuration(load.DealingCount)
+	load.Duration = c.node.pacer.ProjectMinimumDuration(load.DealingCount, c.facts.Host.Cores)
 	for _, view := range c.views {
 		if !load.IsPending {
 			load = c.node.projectLoad(&view)

@@ -63,6 +63,20 @@ groups:
           summary: Peers cannot use the advertised address.
           action: Check the firewall, the port forward, --advertise and the MTU.
 
+      - alert: TuvaraAddressPartlyUnreachable
+        expr: tuvara_health_condition{code="address_partly_unreachable"} == 1
+        labels: {severity: warning}
+        annotations:
+          summary: Peers cannot use one of the advertised addresses.
+          action: Open the address that tuvara status names, or stop advertising it.
+
+      - alert: TuvaraHostTooSmall
+        expr: tuvara_health_condition{code="host_too_small"} == 1
+        labels: {severity: critical}
+        annotations:
+          summary: The next ceremony needs more memory or file descriptors than the node can have.
+          action: Raise the limit that tuvara status names.
+
       - alert: TuvaraNoGossipPeers
         expr: tuvara_health_condition{code="no_gossip_peers"} == 1
         labels: {severity: critical}

@@ -248,7 +248,9 @@ type GossipProbeOptions struct {
 	// Unless another active process answers, the receiver sends the challenge on the other links of the sender's validator.
 	AllowsRelay bool `protobuf:"varint,3,opt,name=allows_relay,json=allowsRelay,proto3" json:"allows_relay,omitempty"`
 	// With port, this IP of 4 or 16 bytes replaces the observed one.
-	Ip            []byte `protobuf:"bytes,4,opt,name=ip,proto3" json:"ip,omitempty"`
+	Ip []byte `protobuf:"bytes,4,opt,name=ip,proto3" json:"ip,omitempty"`
+	// Without port, the receiver dials only this address of the sender's record, counted from 1. With 0 it dials all.
+	AddressNumber uint32 `protobuf:"varint,5,opt,name=address_number,json=addressNumber,proto3" json:"address_number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -309,6 +311,13 @@ func (x *GossipProbeOptions) GetIp() []byte {
 		return x.Ip
 	}
 	return nil
+}
+
+func (x *GossipProbeOptions) GetAddressNumber() uint32 {
+	if x != nil {
+		return x.AddressNumber
+	}
+	return 0
 }
 
 type GossipLinkStatus struct {
@@ -916,13 +925,14 @@ const file_gossip_proto_rawDesc = "" +
 	"\rprobe_options\x18\x13 \x01(\v2\x1d.tuvara.v1.GossipProbeOptionsR\fprobeOptions\x12\x18\n" +
 	"\apadding\x18\x14 \x01(\fR\apadding\x127\n" +
 	"\vother_proof\x18\x15 \x01(\v2\x16.tuvara.v1.GossipProofR\n" +
-	"otherProof\"}\n" +
+	"otherProof\"\xa4\x01\n" +
 	"\x12GossipProbeOptions\x12\x12\n" +
 	"\x04port\x18\x01 \x01(\rR\x04port\x12 \n" +
 	"\fis_full_size\x18\x02 \x01(\bR\n" +
 	"isFullSize\x12!\n" +
 	"\fallows_relay\x18\x03 \x01(\bR\vallowsRelay\x12\x0e\n" +
-	"\x02ip\x18\x04 \x01(\fR\x02ip\"\xc2\x01\n" +
+	"\x02ip\x18\x04 \x01(\fR\x02ip\x12%\n" +
+	"\x0eaddress_number\x18\x05 \x01(\rR\raddressNumber\"\xc2\x01\n" +
 	"\x10GossipLinkStatus\x12\x19\n" +
 	"\bis_child\x18\x01 \x01(\bR\aisChild\x12\x17\n" +
 	"\ais_busy\x18\x02 \x01(\bR\x06isBusy\x12\x1f\n" +

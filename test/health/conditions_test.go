@@ -43,6 +43,8 @@ func TestConditionAppearsAndClears(t *testing.T) {
 		"beacon-period":         {run: func(n *network) { editNetworkFile(n, func(file *chain.Network) { file.BeaconPeriod *= 2 }) }},
 		"registry":              {run: registerWrongEntries},
 		"closed-port":           {run: advertiseClosedPort},
+		"one-closed-port":       {run: advertiseOneClosedPort},
+		"few-descriptors":       {run: limitDescriptors},
 		"deleted-database":      {run: deleteDatabase},
 		"failover":              {run: startSecondInstance},
 		"no-peers":              {run: stopAllPeers},
@@ -196,6 +198,26 @@ func advertiseClosedPort(n *network) {
 	n.expectConditions(api.ConditionAddressUnreachable)
 	_, err = n.newClient(n.subject).PutAddresses(n.t.Context(), []string{n.subject.PeerAddress})
 	require.NoError(n.t, err)
+}
+
+func advertiseOneClosedPort(n *network) {
+	_, err := n.newClient(n.subject).PutAddresses(n.t.Context(), []string{n.subject.PeerAddress, n.subject.SpareAddress})
+	require.NoError(n.t, err)
+	n.expectConditions(api.ConditionAddressPartlyUnreachable)
+	if summary := n.getStatus(n.subject).Summary; !strings.Contains(summary, n.subject.SpareAddress) || strings.Contains(summary, n.subject.PeerAddress) {
+		n.t.Errorf("the summary is %q, expected it to name only %s", summary, n.subject.SpareAddress)
+	}
+	_, err = n.newClient(n.subject).PutAddresses(n.t.Context(), []string{n.subject.PeerAddress})
+	require.NoError(n.t, err)
+}
+
+func limitDescriptors(n *network) {
+	n.Launcher.Kill(n.subject)
+	n.Launcher.SetOverrides(n.subject, launcher.Overrides{CommandPrefix: []string{"prlimit", "--nofile=100"}})
+	n.startNodes(n.subject)
+	n.announceEpoch(newAnnouncement(1, n.Nodes, time.Hour, time.Hour), n.Nodes...)
+	n.expectConditions(api.ConditionHostTooSmall)
+	n.restartNode(n.subject)
 }
 
 // advertiseClosedAutomaticPort needs a namespace, because peers also probe the addresses of the machine's interfaces.

@@ -54,6 +54,9 @@ func TestHealthyNetworkRaisesNothing(t *testing.T) {
 		nodes := slices.Clone(n.Nodes)
 		// The first nodes never restart, so that nothing resets their delays.
 		stable := nodes[:4]
+		for _, node := range stable {
+			n.startProxy(node.SpareAddress, node.PeerAddress, func() bool { return true })
+		}
 		var announcements []*chain.Announcement
 		ticker := time.NewTicker(epochLength)
 		defer ticker.Stop()

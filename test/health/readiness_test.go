@@ -13,7 +13,6 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/require"
 	"github.com/tuvara-chain/tuvara/internal/testnet/launcher"
 	"github.com/tuvara-chain/tuvara/internal/testnet/localnet"
-	"github.com/tuvara-chain/tuvara/internal/testnet/manifest"
 )
 
 // runBehindProxies starts each node behind a proxy at its advertised address, which forwards a new connection only while
@@ -21,23 +20,10 @@ import (
 func runBehindProxies(t *testing.T, options localnet.Options, test func(*network)) {
 	prepareTest(t)
 	options.StartsStopped = true
-	var tasks sync.WaitGroup
-	defer tasks.Wait()
 	runNetwork(t, options, func(n *network) {
 		for _, node := range n.Nodes {
 			n.Launcher.SetOverrides(node, launcher.Overrides{ListenAddress: node.SpareAddress})
-			listener, err := net.Listen("tcp", node.PeerAddress)
-			require.NoError(t, err)
-			defer listener.Close()
-			tasks.Go(func() {
-				for {
-					client, err := listener.Accept()
-					if err != nil {
-						return
-					}
-					tasks.Go(func() { n.forwardIfReady(client, node) })
-				}
-			})
+			n.startProxy(node.PeerAddress, node.SpareAddress, func() bool { return n.newClient(node).CheckReady(t.Context()) == nil })
 		}
 		_, err := n.StartNodes(t.Context(), n.Nodes)
 		require.NoError(t, err)
@@ -45,12 +31,33 @@ func runBehindProxies(t *testing.T, options localnet.Options, test func(*network
 	})
 }
 
-func (n *network) forwardIfReady(client net.Conn, node manifest.Node) {
-	defer client.Close()
-	if n.newClient(node).CheckReady(n.t.Context()) != nil {
-		return
-	}
-	server, err := net.Dial("tcp", node.SpareAddress)
+// startProxy forwards each connection to address for which isAllowed holds, until the test ends.
+func (n *network) startProxy(address, target string, isAllowed func() bool) {
+	listener, err := net.Listen("tcp", address)
+	require.NoError(n.t, err)
+	var tasks sync.WaitGroup
+	n.t.Cleanup(func() {
+		listener.Close()
+		tasks.Wait()
+	})
+	tasks.Go(func() {
+		for {
+			client, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			tasks.Go(func() {
+				defer client.Close()
+				if isAllowed() {
+					forwardConnection(client, target)
+				}
+			})
+		}
+	})
+}
+
+func forwardConnection(client net.Conn, target string) {
+	server, err := net.Dial("tcp", target)
 	if err != nil {
 		return
 	}

@@ -109,6 +109,11 @@ func detectUnreachableAddress(f *Facts) finding {
 	return reportIf(len(published) == 0 && f.GossipPeerCount > 0, "this node has published no address, because it knows none at which peers reach it")
 }
 
+func detectFailedAddresses(f *Facts) finding {
+	failed := f.Reachability.FailedAddresses
+	return reportIf(len(failed) > 0, "peers reach this node, but not at %s", strings.Join(failed, ", "))
+}
+
 func detectMissingPeers(f *Facts) finding {
 	return reportIf(f.GossipPeerCount == 0 && (f.ValidatorCount > 1 || f.IsDiagnosis), "this node has no gossip peer")
 }
@@ -156,7 +161,8 @@ func detectQuorumAtRisk(f *Facts) finding {
 }
 
 func describeLoad(f *Facts) string {
-	return fmt.Sprintf("verifying %d dealings is projected to take %s of the %s timeout", f.Load.DealingCount, f.Load.Duration.Round(time.Millisecond), f.Load.Timeout)
+	return fmt.Sprintf("verifying %d dealings is projected to take %s of the %s timeout; other programs and steal time leave %.1f cores",
+		f.Load.DealingCount, f.Load.Duration.Round(time.Millisecond), f.Load.Timeout, f.Host.Cores)
 }
 
 func detectInsufficientCPU(f *Facts) finding {

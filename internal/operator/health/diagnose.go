@@ -23,7 +23,7 @@ var environmentChecks = []struct {
 	},
 	{"disk_space", []api.ConditionCode{api.ConditionDatabaseMissing, api.ConditionDiskSpaceLow}, passWith(describeDiskSpace)},
 	{"clock", []api.ConditionCode{api.ConditionNoGossipPeers, api.ConditionClockSkew}, passWith(describeClockSkew)},
-	{"reachability", []api.ConditionCode{api.ConditionNoGossipPeers, api.ConditionAddressUnreachable}, gradeLastProbe},
+	{"reachability", []api.ConditionCode{api.ConditionNoGossipPeers, api.ConditionAddressUnreachable, api.ConditionAddressPartlyUnreachable}, gradeLastProbe},
 	{"cpu", []api.ConditionCode{api.ConditionCPUInsufficient}, passWith(describeLoad)},
 }
 

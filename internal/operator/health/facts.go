@@ -65,6 +65,9 @@ type Facts struct {
 	Plan         handover.Plan
 	IsCatchingUp bool
 	Load         Load
+	Host         Host
+	// MeshPeerCount counts the other members of the active and the announced committees of this node.
+	MeshPeerCount int
 	// ActiveCommittee is nil unless this node is a member of Active. Signers are those of its members that can sign, and that
 	// this node reaches.
 	ActiveCommittee *committee.Committee

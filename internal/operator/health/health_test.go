@@ -29,6 +29,7 @@ func newHealthyFacts() *Facts {
 		ReadinessFacts: ReadinessFacts{IsAdmitted: true, Disk: Disk{FreeBytes: 10 << 30}},
 		Now:            timing.Instant{Wall: time.Unix(1_800_000_000, 0)}, Network: &chain.Network{ChainID: "test"},
 		ValidatorCount: 10, GossipPeerCount: 8, Reachability: Reachability{Addresses: []string{"node:1"}, AskedCount: 3, ReachedCount: 3},
+		Host: Host{Cores: 1, MemoryBytes: 1 << 30, DescriptorCount: 1024},
 		Load: Load{DealingCount: 150, Duration: 375 * time.Second, Timeout: 30 * time.Minute},
 	}
 }
@@ -253,7 +254,7 @@ func TestProberRunsOnTriggersAndNeedsTwoFailuresOfTwoPeers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var triggers ProbeTriggers
 		askedCount, reachedCount, probeCount := 3, 1, 0
-		prober := NewProber(clock.NewSystem(), func(_ context.Context, peerCount int) (int, int, error) {
+		prober := NewProber(clock.NewSystem(), func(_ context.Context, peerCount int, _ uint32) (int, int, error) {
 			if peerCount > 1 {
 				probeCount++
 			}
@@ -303,7 +304,7 @@ func TestFirewallThatBlocksOnlyNewConnectionsShowsWithinAMinute(t *testing.T) {
 	for blockDelay := 10 * time.Minute; blockDelay < 11*time.Minute; blockDelay += time.Second {
 		synctest.Test(t, func(t *testing.T) {
 			blockedAt := time.Now().Add(blockDelay)
-			prober := NewProber(clock.NewSystem(), func(_ context.Context, peerCount int) (int, int, error) {
+			prober := NewProber(clock.NewSystem(), func(_ context.Context, peerCount int, _ uint32) (int, int, error) {
 				if time.Now().Before(blockedAt) {
 					<-time.After(100 * time.Millisecond)
 					return peerCount, peerCount, nil
@@ -326,7 +327,9 @@ func TestFirewallThatBlocksOnlyNewConnectionsShowsWithinAMinute(t *testing.T) {
 
 func TestPeerThatFailsEverySpotCheckCausesNoFailure(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		prober := NewProber(clock.NewSystem(), func(_ context.Context, peerCount int) (int, int, error) { return peerCount, peerCount - 1, nil })
+		prober := NewProber(clock.NewSystem(), func(_ context.Context, peerCount int, _ uint32) (int, int, error) {
+			return peerCount, peerCount - 1, nil
+		})
 		for range 100 {
 			if result := prober.UpdateInputs([]string{"node:1"}, ProbeTriggers{}); result.FailureCount > 0 {
 				t.Fatalf("the result is %+v, expected no failure", result)
@@ -335,6 +338,34 @@ func TestPeerThatFailsEverySpotCheckCausesNoFailure(t *testing.T) {
 				require.NoError(t, prober.RunDueProbe(t.Context()))
 			}
 			<-time.After(TickInterval)
+		}
+	})
+}
+
+func TestEachAddressIsProbedAlone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var closedNumber uint32
+		prober := NewProber(clock.NewSystem(), func(_ context.Context, peerCount int, addressNumber uint32) (int, int, error) {
+			switch {
+			case addressNumber == 1: // Most peers lack this address's family.
+				return peerCount, peerCount / confirmingPeerCount, nil
+			case addressNumber > 0 && addressNumber == closedNumber:
+				return peerCount, 0, nil
+			}
+			return peerCount, peerCount, nil
+		})
+		addresses := []string{"first:1", "second:1", "third:1"}
+		for number, expected := range [][]string{nil, nil, {"second:1"}, {"third:1"}, nil} {
+			closedNumber = uint32(number)
+			for range 2 * time.Minute / TickInterval {
+				if prober.UpdateInputs(addresses, ProbeTriggers{}); prober.IsProbeDue() {
+					require.NoError(t, prober.RunDueProbe(t.Context()))
+				}
+				<-time.After(TickInterval)
+			}
+			if result := prober.result; result.FailureCount > 0 || !slices.Equal(result.FailedAddresses, expected) {
+				t.Errorf("with address %d closed the result is %+v, expected the failed addresses %q", number, result, expected)
+			}
 		}
 	})
 }

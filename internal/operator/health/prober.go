@@ -39,6 +39,8 @@ type Reachability struct {
 	AskedCount, ReachedCount int
 	// FailureCount counts the failed probes since the last one that reached this process.
 	FailureCount int
+	// FailedAddresses are those at which no peer reaches this process, although they do at another.
+	FailedAddresses []string
 }
 
 // ProbeTriggers are the values whose change suggests that reachability has changed, or is about to matter.
@@ -52,10 +54,13 @@ type ProbeTriggers struct {
 	NewPeerCount int
 }
 
+// ProbeFunc asks peers to connect to any published address, or to the one with a positive addressNumber.
+type ProbeFunc func(ctx context.Context, peerCount int, addressNumber uint32) (askedCount, reachedCount int, err error)
+
 // Prober decides when peers probe this node's addresses, and keeps the result. It is safe for concurrent use.
 type Prober struct {
 	clock    clock.Clock
-	askPeers func(ctx context.Context, peerCount int) (askedCount, reachedCount int, err error)
+	askPeers ProbeFunc
 	// slot is held during a probe.
 	slot      *semaphore.Weighted
 	isProbing atomic.Bool
@@ -68,10 +73,12 @@ type Prober struct {
 	changedAt, probedAt time.Duration
 	// checkedAt is the end of the last spot check.
 	checkedAt time.Duration
+	// spotCheckCount selects the address that the next spot check also probes alone. slot guards it.
+	spotCheckCount int
 }
 
 // NewProber returns a Prober that probes with askPeers.
-func NewProber(clock clock.Clock, askPeers func(ctx context.Context, peerCount int) (askedCount, reachedCount int, err error)) *Prober {
+func NewProber(clock clock.Clock, askPeers ProbeFunc) *Prober {
 	return &Prober{clock: clock, askPeers: askPeers, slot: semaphore.NewWeighted(1)}
 }
 
@@ -121,13 +128,17 @@ func (p *Prober) RunDueProbe(ctx context.Context) error {
 		if p.needsProbe() {
 			return p.runProbe(ctx, false)
 		}
-		askedCount, reachedCount, err := p.askPeers(ctx, 1)
+		askedCount, reachedCount, err := p.askPeers(ctx, 1, 0)
 		p.mutex.Lock()
 		p.checkedAt = p.clock.Now().Monotonic
-		hasNewAddresses := p.probedAt == 0
+		addresses, hasNewAddresses := p.result.Addresses, p.probedAt == 0
 		p.mutex.Unlock()
-		if err != nil || reachedCount > 0 || hasNewAddresses {
+		if err != nil || hasNewAddresses {
 			return err
+		}
+		if reachedCount > 0 {
+			p.spotCheckCount++
+			return p.probeAddress(ctx, addresses, p.spotCheckCount%max(1, len(addresses)))
 		}
 		return p.runProbe(ctx, askedCount > 0)
 	})
@@ -160,11 +171,46 @@ func (p *Prober) runProbe(ctx context.Context, hasSpotCheckFailed bool) error {
 	if hasSpotCheckFailed {
 		peerCount = confirmingPeerCount
 	}
-	askedCount, reachedCount, err := p.askPeers(ctx, peerCount)
+	askedCount, reachedCount, err := p.askPeers(ctx, peerCount, 0)
+	if err != nil {
+		return err
+	}
+	p.recordProbe(addresses, triggers, askedCount, reachedCount, hasSpotCheckFailed)
+	for index := 0; index < len(addresses) && reachedCount > 0 && err == nil; index++ {
+		err = p.probeAddress(ctx, addresses, index)
+	}
+	return err
+}
+
+// probeAddress tells whether one of several addresses works. Only many peers can fail it, because one may lack its address family or lie.
+func (p *Prober) probeAddress(ctx context.Context, addresses []string, index int) error {
+	if len(addresses) < 2 {
+		return nil
+	}
+	p.mutex.Lock()
+	hasFailed := slices.Contains(p.result.FailedAddresses, addresses[index])
+	p.mutex.Unlock()
+	askedCount, reachedCount, err := p.askPeers(ctx, 1, uint32(index+1))
+	if err == nil && reachedCount == 0 && !hasFailed {
+		askedCount, reachedCount, err = p.askPeers(ctx, confirmingPeerCount, uint32(index+1))
+	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if err != nil || !slices.Equal(addresses, p.result.Addresses) {
-		return err
+	switch {
+	case err != nil || !slices.Equal(addresses, p.result.Addresses):
+	case reachedCount > 0:
+		p.result.FailedAddresses = slices.DeleteFunc(slices.Clone(p.result.FailedAddresses), func(failed string) bool { return failed == addresses[index] })
+	case askedCount >= minWitnessCount:
+		p.result.FailedAddresses = append(slices.Clone(p.result.FailedAddresses), addresses[index])
+	}
+	return err
+}
+
+func (p *Prober) recordProbe(addresses []string, triggers ProbeTriggers, askedCount, reachedCount int, hasSpotCheckFailed bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if !slices.Equal(addresses, p.result.Addresses) {
+		return
 	}
 	// A path that drops large packets also stalls the links that would carry the answers. Their handshakes succeed, so
 	// they are replaced again and again.
@@ -181,5 +227,4 @@ func (p *Prober) runProbe(ctx context.Context, hasSpotCheckFailed bool) error {
 	p.result.ReachedCount = reachedCount
 	p.probedAt = p.clock.Now().Monotonic
 	p.probedTriggers = triggers
-	return nil
 }

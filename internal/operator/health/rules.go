@@ -76,6 +76,11 @@ var rules = []rule{
 		action: unreachableAction,
 	},
 	{
+		code: api.ConditionAddressPartlyUnreachable, severity: api.SeverityWarning, detect: detectFailedAddresses,
+		causes: []api.ConditionCode{api.ConditionStandby, api.ConditionAddressUnreachable},
+		action: "Open that address in the firewall and any NAT, or remove it from --advertise.",
+	},
+	{
 		code: api.ConditionNoGossipPeers, severity: api.SeverityCritical, delay: 15 * time.Second, detect: detectMissingPeers,
 		causes: []api.ConditionCode{api.ConditionNetworkMismatch, api.ConditionNotRegistered},
 		action: "Check that outbound TCP is allowed, and pass a running validator with --seed.",
@@ -111,7 +116,11 @@ var rules = []rule{
 	},
 	{
 		code: api.ConditionCPUInsufficient, severity: api.SeverityWarning, delay: 20 * time.Second, detect: detectInsufficientCPU,
-		action: "Raise --workers or --cpu-limit, or give the node more CPU.",
+		action: "Raise --workers or --cpu-limit, or give the node cores that no other program or virtual machine needs.",
+	},
+	{
+		code: api.ConditionHostTooSmall, severity: api.SeverityCritical, delay: 10 * time.Second, detect: detectSmallHost,
+		action: "Raise the limit, stop other programs, or move the node to a larger machine.",
 	},
 	{
 		code: api.ConditionCatchingUp, severity: api.SeverityWarning, delay: 45 * time.Second, detect: detectCatchUp,

@@ -121,7 +121,7 @@ func FuzzHandleFrame(f *testing.F) {
 		}
 		machine := newLinkedMachine(t, peerRecord)
 		machine.SetOutcomes(map[uint64]chain.Outcome{1: "", 2: chain.OutcomeSuccess})
-		machine.CheckReachability(1)
+		machine.CheckReachability(1, 0)
 		_ = machine.HandleMessage(1, message)
 		output := machine.FinishStep()
 		if len(output.Received) > 0 || machine.IsStandby() {

@@ -47,6 +47,7 @@ func DecodeMessage(payload []byte) (*Message, error) {
 			d.setError(fmt.Errorf("gossip field probe_options.port is %d, limit %d", options.Port, math.MaxUint16))
 		}
 		message.ProbeRequest = standby.Request{Challenge: frame.ProbeRequest, Port: uint16(options.Port), IsFullSize: options.IsFullSize, AllowsRelay: options.AllowsRelay}
+		message.ProbeRequest.AddressNumber = options.AddressNumber
 		message.ProbeRequest.IP = d.decodeIP("probe_options.ip", options.Ip)
 	}
 	message.ObservedIP = d.decodeIP("observed_ip", frame.ObservedIp)

@@ -68,7 +68,9 @@ func encodeSingleFields(frame *wire.GossipFrame, message *Message) (err error) {
 	frame.Topic = uint32(message.Topic)
 	frame.TopicPayload = message.TopicPayload
 	if request := message.ProbeRequest; request != (standby.Request{Challenge: request.Challenge}) {
-		frame.ProbeOptions = &wire.GossipProbeOptions{Ip: request.IP.AsSlice(), Port: uint32(request.Port), IsFullSize: request.IsFullSize, AllowsRelay: request.AllowsRelay}
+		frame.ProbeOptions = &wire.GossipProbeOptions{
+			Ip: request.IP.AsSlice(), Port: uint32(request.Port), AddressNumber: request.AddressNumber, IsFullSize: request.IsFullSize, AllowsRelay: request.AllowsRelay,
+		}
 	}
 	if message.IsPadded {
 		frame.Padding = make([]byte, paddingSize)

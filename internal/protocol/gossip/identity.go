@@ -168,13 +168,13 @@ func (i *identity) publishWith(publish func(timing.Instant, []string) error, add
 	return publish(i.clock.instant, normalized)
 }
 
-func (i *identity) checkReachability(peerCount int) {
+func (i *identity) checkReachability(peerCount int, addressNumber uint32) {
 	if i.GetHighestRecord() == nil {
 		i.effects.Reachability = &standby.Result{}
 		return
 	}
 	if i.reachability == nil {
-		i.reachability = i.detector.Prober.StartCheck(i.clock.instant, standby.Request{IsFullSize: true}, i.DrawPeers(peerCount))
+		i.reachability = i.detector.Prober.StartCheck(i.clock.instant, standby.Request{AddressNumber: addressNumber, IsFullSize: true}, i.DrawPeers(peerCount))
 	}
 }
 

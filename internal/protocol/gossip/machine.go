@@ -217,9 +217,11 @@ func (m *Machine) IsTreeLink(id LinkID) bool {
 // [addresstable.ErrInvalidAddress], [standby.ErrStandby] or [standby.ErrContested].
 func (m *Machine) Publish(addresses []string) error { return m.identity.overrideAddresses(addresses) }
 
-// CheckReachability asks peerCount peers to dial the advertised addresses, unless a check is running. This or a later output
-// has the result.
-func (m *Machine) CheckReachability(peerCount int) { m.identity.checkReachability(peerCount) }
+// CheckReachability asks peerCount peers to dial the advertised addresses, or the one with a positive addressNumber, unless a
+// check is running. This or a later output has the result.
+func (m *Machine) CheckReachability(peerCount int, addressNumber uint32) {
+	m.identity.checkReachability(peerCount, addressNumber)
+}
 
 // SetRegistry replaces the set of validators whose links and records are accepted.
 func (m *Machine) SetRegistry(registry addresstable.Registry) {

@@ -134,6 +134,9 @@ func (s *probeServer) startProbe(requester *link, request standby.Request) {
 		probe.Addresses = []string{netip.AddrPortFrom(cmp.Or(request.IP, requester.RemoteIP), request.Port).String()}
 	} else if record := s.records.getHighestRecord(requester.Peer); record != nil {
 		probe.Addresses = record.Addresses
+		if number := request.AddressNumber; number > 0 && uint64(number) <= uint64(len(record.Addresses)) {
+			probe.Addresses = record.Addresses[number-1 : number]
+		}
 	} else {
 		s.sendResult(requester, probe, nil)
 		return

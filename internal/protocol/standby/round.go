@@ -23,6 +23,8 @@ type Request struct {
 	// Port, if not 0, replaces those addresses with this port of IP, or else of the IP that the peer observes.
 	Port uint16
 	IP   netip.Addr
+	// AddressNumber, if not 0, selects one of the advertised addresses, from 1.
+	AddressNumber uint32
 	// IsFullSize asks for a challenge and a proof that each fill a packet.
 	IsFullSize bool
 	// AllowsRelay asks the peer, unless another active process answers, to send the challenge on the other links of the

@@ -184,16 +184,16 @@ func (s *Service) commitBeforeRun(publishError error) error {
 	return s.queue.Flush(false)
 }
 
-// CheckReachability asks up to peerCount peers to exchange full-size frames with the advertised addresses. It counts those
-// that tried, and those that reached this process.
-func (s *Service) CheckReachability(ctx context.Context, peerCount int) (askedCount, reachedCount int, err error) {
+// CheckReachability asks up to peerCount peers to exchange full-size frames with the advertised addresses, or the one with a positive addressNumber.
+// It counts those that tried, and those that reached this process.
+func (s *Service) CheckReachability(ctx context.Context, peerCount int, addressNumber uint32) (askedCount, reachedCount int, err error) {
 	var check *reachabilityCheck
 	s.Apply(func(machine *gossip.Machine) {
 		if s.reachability == nil {
 			s.reachability = &reachabilityCheck{done: make(chan struct{})}
 		}
 		check = s.reachability
-		machine.CheckReachability(peerCount)
+		machine.CheckReachability(peerCount, addressNumber)
 	})
 	if err := s.waitFor(ctx, check.done); err != nil {
 		return 0, 0, err

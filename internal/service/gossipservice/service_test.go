@@ -105,7 +105,7 @@ func TestCheckReachabilityCountsOnlyThisProcess(t *testing.T) {
 		for host, expected := range map[int]int{1: standby.PeerCount, 2: 0, 100: 0} { // own, foreign and unused address
 			_, err := nodes[1].Publish(t.Context(), []string{transporttest.DeriveAddress(host)})
 			require.NoError(t, err)
-			askedCount, reachedCount, err := nodes[1].CheckReachability(t.Context(), standby.PeerCount)
+			askedCount, reachedCount, err := nodes[1].CheckReachability(t.Context(), standby.PeerCount, 0)
 			if err != nil || askedCount != standby.PeerCount || reachedCount != expected {
 				t.Errorf("host %d: %d of %d peers reached the node, error %v, expected %d of %d", host, reachedCount, askedCount, err, expected, standby.PeerCount)
 			}
@@ -121,7 +121,7 @@ func TestCheckReachabilityWaitsForLookupAsLongAsADial(t *testing.T) {
 			network.SetLookupDelay(lookupDelay)
 			_, err := nodes[1].Publish(t.Context(), []string{"node.example:7400"})
 			require.NoError(t, err)
-			askedCount, reachedCount, err := nodes[1].CheckReachability(t.Context(), standby.PeerCount)
+			askedCount, reachedCount, err := nodes[1].CheckReachability(t.Context(), standby.PeerCount, 0)
 			if err != nil || askedCount != standby.PeerCount || reachedCount != expected {
 				t.Errorf("lookups of %s: %d of %d peers reached the node, error %v, expected %d of %d", lookupDelay, reachedCount, askedCount, err, expected, standby.PeerCount)
 			}

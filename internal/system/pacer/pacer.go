@@ -246,9 +246,10 @@ func (p *Pacer) ProjectDuration(jobCount int) time.Duration {
 	return p.policy.projectDuration(jobCount)
 }
 
-// ProjectMinimumDuration returns the wall time of jobCount jobs if no other program competes for the CPU.
-func (p *Pacer) ProjectMinimumDuration(jobCount int) time.Duration {
-	return time.Duration(float64(p.policy.computeWork(jobCount)) / min(p.config.CPULimit, p.policy.cores/float64(p.config.Workers)))
+// ProjectMinimumDuration returns the wall time of jobCount jobs if other programs leave availableCores.
+func (p *Pacer) ProjectMinimumDuration(jobCount int, availableCores float64) time.Duration {
+	speed := min(p.config.CPULimit, min(p.policy.cores, availableCores)/float64(p.config.Workers))
+	return time.Duration(float64(p.policy.computeWork(jobCount)) / max(speed, minSpeed))
 }
 
 // getStepLength returns the CPU time of one request to a child. Without a limit to apply, the node sleeps through a whole burn.

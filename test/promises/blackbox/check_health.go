@@ -9,7 +9,8 @@ import (
 const healthPath = "/v1/health"
 
 // possibleConditions are the documented codes that the scenarios' faults or a slow machine can cause on any node.
-var possibleConditions = []string{"disk_stalled", "disk_space_low", "address_unreachable", "no_gossip_peers", "clock_skew",
+var possibleConditions = []string{"disk_stalled", "disk_space_low", "address_unreachable", "address_partly_unreachable",
+	"no_gossip_peers", "clock_skew",
 	"announcement_missing", "quorum_unreachable", "cpu_insufficient", "catching_up", "ceremony_late", "epoch_without_key",
 	"share_missing", "beacon_stalled", "quorum_at_risk", "threshold_at_risk", "rounds_missing"}
 

@@ -1,0 +1,12 @@
+# Health for each address, and for a host that is too small or shared
+
+**Addresses.** A probe asked peers to dial the record, and any address that answered was a success. A node with a dead IPv6 address beside a working IPv4 one was healthy until the second failed too.
+The request already had fields for one IP and port, but a name would have needed a lookup on the node, which a hidden validator must not make. So the request names an address by its number in the record.
+An earlier release ignores that field and reports a success, which can hide a failure but invent none. One peer's failure counts for nothing, because it may lack the family or lie: eight must fail.
+The first design let the spot check itself rotate through the addresses. With a known dead address, it would have noticed the loss of all of them later than within the documented minute.
+
+**CPU.** The projection assumed an idle machine. The pacer's measured speed is no substitute: it exists only during a burn, and at idle priority it is near zero beside any busy program, although escalation would
+get half of the core. The node now reads its cores' times every tick. It counts steal time as lost, and half of other programs' time. That is a lower bound of the loss: a program with many threads takes more,
+and an idle virtual core shows no steal time.
+
+**Memory.** The estimate is 40 MiB, 80 KiB per member and the dealings: 53, 97 and 179 MiB at 150, 512 and 1,000 members. It was fitted to the peaks of 45, 110 and 185 MiB in the deployment guide.
