@@ -123,6 +123,7 @@ linters:
             - github.com/tuvara-chain/tuvara/chain
             - github.com/tuvara-chain/tuvara/beacon
             - github.com/tuvara-chain/tuvara/dkg
+            - github.com/tuvara-chain/tuvara/internal/dkg/layout
             - github.com/tuvara-chain/tuvara/verifier
             - github.com/tuvara-chain/tuvara/internal/strictjson
             - github.com/tuvara-chain/tuvara/internal/wire

@@ -24,9 +24,9 @@ func TestCoresOmitStealTimeAndHalfOfOtherProgramsTime(t *testing.T) {
 		"unknown times":   {coreTimes{own: time.Second}, 100, 2},
 	} {
 		meter, cores := &HostMeter{coreCount: 2}, 0.0
-		for tick := range time.Duration(test.tickCount) {
-			step, count := test.perTick, tick+1
-			cores = meter.updateCores(coreTimes{count * step.steal, count * step.idle, count * step.busy, count * step.own})
+		for range test.tickCount {
+			sum, step := meter.previous, test.perTick
+			cores = meter.updateCores(coreTimes{sum.steal + step.steal, sum.idle + step.idle, sum.busy + step.busy, sum.own + step.own})
 		}
 		if math.Abs(cores-test.expectedCores) > 0.01 {
 			t.Errorf("%s: the process can have %.2f cores, expected %.2f", name, cores, test.expectedCores)
