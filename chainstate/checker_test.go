@@ -95,6 +95,7 @@ func (c *checkedChain) captureStakes(height int64) committeeSequence {
 // commitCheckedBlock allows rejections, which must change nothing.
 func (c *checkedChain) commitCheckedBlock(interval time.Duration, transactions ...func() error) {
 	c.T.Helper()
+	c.releaseNextBlock()
 	c.CommitBlockAfter(interval, func() error {
 		for _, transaction := range transactions {
 			before := maps.Clone(c.Store)
@@ -111,6 +112,17 @@ func (c *checkedChain) commitCheckedBlock(interval time.Duration, transactions .
 	c.checkRegistry(status)
 	if status.ValueWait.TimeoutTally.VoterCount == 0 {
 		c.hasHonestVote = false
+	}
+}
+
+// releaseNextBlock records the release of a final block's round before its execution, as by sidecar.Driver.ReleaseBlock.
+func (c *checkedChain) releaseNextBlock() {
+	status := *c.ReadStatus()
+	status.Height++
+	if rounds := status.ListMissingRounds(1 << 20); len(rounds) > 0 {
+		id := rounds[len(rounds)-1]
+		c.checkRound(status.Height, id)
+		c.released[id.Epoch] = status.GetReleasedRound(id.Epoch)
 	}
 }
 

@@ -2,7 +2,7 @@
 // and fetches in advance what this validator's next proposal can include. It holds no key and knows no consensus engine.
 //
 // Invariants: only [Driver.Run] calls the node, so a dead node cannot delay a block. A round is released only when
-// [Driver.Update] has been given its block.
+// [Driver.Update] or [Driver.ReleaseBlock] has been given its block.
 package sidecar
 
 import (
@@ -104,6 +104,19 @@ func (d *Driver) Update(machine *chainstate.Machine) error {
 	close(d.stateChanged)
 	d.stateChanged = make(chan struct{})
 	return nil
+}
+
+// ReleaseBlock releases the round of the final block height before the chain executes it, so that the committee signs
+// meanwhile. The earlier blocks have fixed that round. The call is optional, and does nothing unless the last Update was
+// for the previous block. Like Update it does not block, and must not precede finality.
+func (d *Driver) ReleaseBlock(height int64) {
+	state, _ := d.getState()
+	if state == nil || state.Height+1 != height || d.isCatchingUp() {
+		return
+	}
+	status := *state.Status
+	status.Height = height
+	d.reconciler.SetState((&finalState{&status, state.registry, state.committees}).buildChainState())
 }
 
 // GetProposal returns what has been fetched for the block after the last Update. It does not block: a round that has not

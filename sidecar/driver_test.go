@@ -266,16 +266,40 @@ func TestReplayingChainNodeSendsNoEpochAndRequestsNoShare(t *testing.T) {
 	}
 }
 
+// recordReleases returns the last round of epoch 1 that the driver has released.
+func (n *testNode) recordReleases() *atomic.Int64 {
+	var releasedRound atomic.Int64
+	n.HandleFunc("/v1/epochs/1/release", func(_ http.ResponseWriter, request *http.Request) {
+		var release struct{ Round int64 }
+		_ = json.NewDecoder(request.Body).Decode(&release)
+		releasedRound.Store(release.Round)
+	})
+	n.HandleFunc("GET /v1/epochs", func(writer http.ResponseWriter, _ *http.Request) { _, _ = writer.Write([]byte(`{"epochs": []}`)) })
+	return &releasedRound
+}
+
+func TestOnlyTheNextBlockIsReleasedBeforeItsExecution(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := startNode(t)
+		releasedRound := node.recordReleases()
+		node.driver.ReleaseBlock(1)
+		node.CommitBlock(node.IncludeSuccess)
+		node.updateDriver()
+		height := node.ReadStatus().Height
+		for _, step := range [][2]int64{{height, height}, {height + 2, height}, {height + 1, height + 1}, {height + 1, height + 1}} {
+			node.driver.ReleaseBlock(step[0])
+			synctest.Wait()
+			if releasedRound.Load() != step[1] {
+				t.Fatalf("round %d is released after ReleaseBlock(%d) at height %d, expected %d", releasedRound.Load(), step[0], height, step[1])
+			}
+		}
+	})
+}
+
 func TestCatchUpWithholdsOnlyNewEpochs(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		node := startNode(t)
-		var releasedRound atomic.Int64
-		node.HandleFunc("/v1/epochs/1/release", func(_ http.ResponseWriter, request *http.Request) {
-			var release struct{ Round int64 }
-			_ = json.NewDecoder(request.Body).Decode(&release)
-			releasedRound.Store(release.Round)
-		})
-		node.HandleFunc("GET /v1/epochs", func(writer http.ResponseWriter, _ *http.Request) { _, _ = writer.Write([]byte(`{"epochs": []}`)) })
+		releasedRound := node.recordReleases()
 		node.CommitBlock(node.IncludeSuccess)
 		node.updateDriver()
 		<-time.After(2 * chaintest.Parameters.LeadTime)

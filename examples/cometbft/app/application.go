@@ -167,9 +167,10 @@ func (a *Application) ProcessProposal(_ context.Context, request *abci.RequestPr
 	return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_ACCEPT}, nil
 }
 
-// FinalizeBlock applies a decided block, and releases its round. An application that executes blocks optimistically must
+// FinalizeBlock releases a decided block's round, and applies the block. An application that executes blocks optimistically must
 // not release before this call.
 func (a *Application) FinalizeBlock(_ context.Context, request *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
+	a.config.Driver.ReleaseBlock(request.Height)
 	state, result, err := a.current.applyBlock(request.Height, request.Time, request.Txs)
 	if err != nil {
 		return nil, err
