@@ -1,6 +1,8 @@
 package apiserver
 
 import (
+	"context"
+	"io"
 	"net/http"
 	"time"
 
@@ -33,33 +35,31 @@ func streamEvents(broker *events.Broker) http.Handler {
 	})
 }
 
+// copyStream waits on one channel, and renews the write deadline only with each keep-alive: with thousands of streams, each
+// further object that an event touches is a cache miss. journal/follower.md has the measurements.
 func copyStream(writer http.ResponseWriter, request *http.Request, stream *events.Stream) {
-	keepAlive := time.NewTicker(keepAliveInterval)
+	defer context.AfterFunc(request.Context(), stream.Close)()
+	controller, renewedAt := http.NewResponseController(writer), time.Now()
+	keepAlive := time.AfterFunc(keepAliveInterval, stream.Wake)
 	defer keepAlive.Stop()
+	// These calls fail only on a closed connection, where the next flush fails too.
+	_ = controller.SetWriteDeadline(renewedAt.Add(keepAliveInterval + writeTimeout))
+	_, _ = io.WriteString(writer, ": subscribed\n\n")
 	var frames [][]byte
-	for err := flushFrames(writer, []byte(": subscribed\n\n")); err == nil; {
-		select {
-		case _, isOpen := <-stream.Ready():
-			if !isOpen {
-				return
-			}
-			frames = stream.TakeFrames(frames)
-			err = flushFrames(writer, frames...)
-		case <-keepAlive.C:
-			err = flushFrames(writer, []byte(": keep-alive\n\n"))
-		case <-request.Context().Done():
+	for controller.Flush() == nil {
+		if _, isOpen := <-stream.Ready(); !isOpen {
 			return
 		}
-	}
-}
-
-// flushFrames flushes once, so a server that falls behind needs fewer system calls per event.
-func flushFrames(writer http.ResponseWriter, frames ...[]byte) error {
-	for _, frame := range frames {
-		startWriteTimeout(writer)
-		if _, err := writer.Write(frame); err != nil {
-			return err
+		if time.Since(renewedAt) >= keepAliveInterval {
+			renewedAt = time.Now()
+			keepAlive.Reset(keepAliveInterval)
+			_ = controller.SetWriteDeadline(renewedAt.Add(keepAliveInterval + writeTimeout))
+			_, _ = io.WriteString(writer, ": keep-alive\n\n")
+		}
+		// One flush covers all queued events, so a server that falls behind needs fewer system calls per event.
+		frames = stream.TakeFrames(frames)
+		for _, frame := range frames {
+			_, _ = writer.Write(frame)
 		}
 	}
-	return http.NewResponseController(writer).Flush()
 }

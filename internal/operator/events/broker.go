@@ -32,6 +32,11 @@ type subscriber interface {
 	closeQueue()
 }
 
+type subscription struct {
+	subscriber
+	kinds []api.EventKind
+}
+
 type channelSubscriber struct {
 	queue        chan api.Event
 	stopWatching func() bool
@@ -56,9 +61,10 @@ type Broker struct {
 	// SubscriberLimit replaces MaxSubscribers if it is set before the first call.
 	SubscriberLimit int
 
-	mutex             sync.Mutex
-	kindsBySubscriber map[subscriber][]api.EventKind
-	closed            bool
+	mutex sync.Mutex
+	// subscriptions are oldest first, which is about the order of their memory, so a pass over thousands has few cache misses.
+	subscriptions []subscription
+	closed        bool
 }
 
 // Subscribe returns a channel of the later events of the given kinds, or of defaultKinds.
@@ -98,13 +104,10 @@ func (b *Broker) addSubscriber(added subscriber, kinds []api.EventKind) error {
 	if b.closed {
 		return api.Errorf(api.ErrUnavailable, "the node has stopped")
 	}
-	if limit := cmp.Or(b.SubscriberLimit, MaxSubscribers); len(b.kindsBySubscriber) == limit {
+	if limit := cmp.Or(b.SubscriberLimit, MaxSubscribers); len(b.subscriptions) == limit {
 		return api.Errorf(api.ErrUnavailable, "the limit of %d event subscribers is reached", limit)
 	}
-	if b.kindsBySubscriber == nil {
-		b.kindsBySubscriber = map[subscriber][]api.EventKind{}
-	}
-	b.kindsBySubscriber[added] = slices.Clone(slices.Compact(slices.Sorted(slices.Values(kinds))))
+	b.subscriptions = append(b.subscriptions, subscription{added, slices.Clone(slices.Compact(slices.Sorted(slices.Values(kinds))))})
 	return nil
 }
 
@@ -112,7 +115,7 @@ func (b *Broker) addSubscriber(added subscriber, kinds []api.EventKind) error {
 func (b *Broker) CountSubscribers() int {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	return len(b.kindsBySubscriber)
+	return len(b.subscriptions)
 }
 
 // Publish queues event for every subscriber of its kind. Subscribers share the values that it points to.
@@ -120,11 +123,7 @@ func (b *Broker) Publish(event api.Event) {
 	getFrame := sync.OnceValue(func() []byte { return encodeFrame(event) })
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	for receiver, kinds := range b.kindsBySubscriber {
-		if slices.Contains(kinds, event.Kind) && !receiver.enqueue(event, getFrame) {
-			b.removeSubscriber(receiver)
-		}
-	}
+	b.removeSubscriptions(func(s subscription) bool { return slices.Contains(s.kinds, event.Kind) && !s.enqueue(event, getFrame) })
 }
 
 // Close ends every subscription and refuses new ones.
@@ -132,20 +131,22 @@ func (b *Broker) Close() {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.closed = true
-	for receiver := range b.kindsBySubscriber {
-		b.removeSubscriber(receiver)
-	}
+	b.removeSubscriptions(func(subscription) bool { return true })
 }
 
 func (b *Broker) unsubscribe(receiver subscriber) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.removeSubscriber(receiver)
+	b.removeSubscriptions(func(s subscription) bool { return s.subscriber == receiver })
 }
 
-func (b *Broker) removeSubscriber(receiver subscriber) {
-	if _, subscribed := b.kindsBySubscriber[receiver]; subscribed {
-		delete(b.kindsBySubscriber, receiver)
-		receiver.closeQueue()
-	}
+// removeSubscriptions calls hasEnded once for each subscription.
+func (b *Broker) removeSubscriptions(hasEnded func(subscription) bool) {
+	b.subscriptions = slices.DeleteFunc(b.subscriptions, func(s subscription) bool {
+		if !hasEnded(s) {
+			return false
+		}
+		s.closeQueue()
+		return true
+	})
 }

@@ -14,8 +14,9 @@ type Stream struct {
 	broker *Broker
 	ready  chan struct{}
 
-	mutex  sync.Mutex
-	frames [][]byte
+	mutex    sync.Mutex
+	frames   [][]byte
+	isClosed bool
 }
 
 // Ready delivers a signal after frames were queued. It closes, after its last signal, when the subscription has ended.
@@ -42,14 +43,32 @@ func (s *Stream) enqueue(_ api.Event, getFrame func() []byte) bool {
 		return false
 	}
 	s.frames = append(s.frames, frame)
+	s.sendSignal()
+	return true
+}
+
+// Wake makes Ready deliver a signal without a frame.
+func (s *Stream) Wake() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.isClosed {
+		s.sendSignal()
+	}
+}
+
+func (s *Stream) sendSignal() {
 	select {
 	case s.ready <- struct{}{}:
 	default:
 	}
-	return true
 }
 
-func (s *Stream) closeQueue() { close(s.ready) }
+func (s *Stream) closeQueue() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isClosed = true
+	close(s.ready)
+}
 
 // encodeFrame returns nil for an event that JSON cannot represent, such as one with a time after the year 9999.
 func encodeFrame(event api.Event) []byte {
