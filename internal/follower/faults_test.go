@@ -179,3 +179,21 @@ func TestSilentEventStreamIsReplaced(t *testing.T) {
 		}
 	})
 }
+
+func TestUpstreamIsNotSyncedWhileItsPollIsOverdue(t *testing.T) {
+	runNetworkTest(t, chain.ChainPaced, func(_ *testing.T, n *testNetwork) {
+		n.signRounds(1, 1)
+		var delay atomic.Int64
+		n.startUpstream("slow", n.replaceRoutes("", func(writer http.ResponseWriter, request *http.Request) {
+			sleep(request.Context(), time.Duration(delay.Load()), nil)
+			n.honest.ServeHTTP(writer, request)
+		}))
+		follower := n.startFollower("follower", n.newConfig("slow"))
+		advanceTime(time.Second)
+		follower.expectStatus("/v1/beacon/latest", http.StatusOK)
+		delay.Store(int64(requestTimeout - time.Second))
+		advanceTime(syncLifetime + time.Second)
+		follower.expectStatus("/v1/beacon/latest", http.StatusServiceUnavailable)
+		follower.expectConditions("upstream_overdue:critical")
+	})
+}

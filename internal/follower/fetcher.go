@@ -162,7 +162,7 @@ func (f *fetcher) listCandidates() (candidates []*upstream, failure error) {
 			candidates = append(candidates, source)
 		case stateConnecting, stateDiverged:
 			candidates = append(candidates, source)
-		case stateUnreachable, stateInvalid:
+		case stateOverdue, stateUnreachable, stateInvalid:
 		}
 	}
 	if len(candidates) == 0 {

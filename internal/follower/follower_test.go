@@ -116,6 +116,7 @@ func TestBothSuccessorsOfAnEpochAreServed(t *testing.T) {
 		for range 2 {
 			follower.expectReply("/v1/handovers?after=0", api.HandoversReply{Handovers: handovers})
 			follower.expectRounds(n, 2, 2)
+			follower.expectReply("/v1/epochs/3/handover", handovers[2])
 			follower.expectReply("/v1/beacon/latest", n.buildRound(3+polledEpochCount, 1))
 			follower.stop()
 			follower = n.startFollower("follower", config)

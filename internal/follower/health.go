@@ -19,6 +19,10 @@ var conditionByState = map[upstreamState]api.Condition{
 		Code: "upstream_unreachable", Message: "Upstream %d does not answer the follower's requests.",
 		Action: "Read the error in the follower's log, and check that upstream and the network path to it.",
 	},
+	stateOverdue: {
+		Code: "upstream_overdue", Message: "The poll of upstream %d is overdue.",
+		Action: "If those of all upstreams are, check the follower's disk. Otherwise check that upstream's load.",
+	},
 	stateInvalid: {
 		Code: "upstream_invalid", Message: "Upstream %d sends data that does not verify.",
 		Action: "If all upstreams do, check --trusted-key. Otherwise replace that upstream.",

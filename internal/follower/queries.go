@@ -172,7 +172,7 @@ func (f *Follower) GetBeaconHealth(number uint64) (api.BeaconHealth, error) {
 	return health, err
 }
 
-// GetHandover returns the first of the handovers to an epoch.
+// GetHandover returns the handover from the highest previous epoch, as a validator does.
 func (f *Follower) GetHandover(_ context.Context, number uint64) (api.Handover, error) {
 	epoch, err := f.getEpoch(number)
 	if err != nil {
@@ -181,7 +181,7 @@ func (f *Follower) GetHandover(_ context.Context, number uint64) (api.Handover, 
 	if len(epoch.handovers) == 0 {
 		return api.Handover{}, api.Errorf(api.ErrNotFound, "epoch %d has this follower's trusted key, so it cannot verify a handover to it", number)
 	}
-	return epoch.handovers[0], nil
+	return epoch.handovers[len(epoch.handovers)-1], nil
 }
 
 // ListHandovers returns one page of the handovers to the epochs above afterEpoch.

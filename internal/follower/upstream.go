@@ -33,6 +33,8 @@ const (
 	maxListSize = 1 << 20
 	maxItemSize = 16 << 10
 
+	// syncLifetime is how long a successful poll counts.
+	syncLifetime       = requestTimeout + 5*time.Second
 	failureLogInterval = 30 * time.Second
 )
 
@@ -45,6 +47,8 @@ const (
 	stateSynced
 	// stateDiverged means that the upstream replies, but its latest round is not in the highest trusted epoch.
 	stateDiverged
+	// stateOverdue means that the poll after a successful one has not ended, because the upstream or the disk is slow.
+	stateOverdue
 	stateUnreachable
 	stateInvalid
 )
@@ -64,8 +68,9 @@ type upstream struct {
 	transport *http.Transport
 	logger    *slog.Logger
 
-	mutex  sync.Mutex
-	status upstreamStatus
+	mutex    sync.Mutex
+	status   upstreamStatus
+	syncedAt time.Time
 	// loggedAt is the time of the last warning, which limits the log of an upstream that keeps failing.
 	loggedAt time.Time
 }
@@ -110,6 +115,9 @@ func newUpstream(position int, address string, config Config) (*upstream, error)
 func (u *upstream) getStatus() upstreamStatus {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
+	if u.status.state == stateSynced && time.Since(u.syncedAt) > syncLifetime {
+		u.setState(stateOverdue)
+	}
 	return u.status
 }
 
@@ -120,6 +128,7 @@ func (u *upstream) recordSuccess() {
 		u.logger.Info("upstream is synced")
 	}
 	u.setState(stateSynced)
+	u.syncedAt = time.Now()
 }
 
 func (u *upstream) recordFailure(err error) {

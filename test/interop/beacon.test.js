@@ -1,19 +1,12 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { setTimeout as sleep } from "node:timers/promises";
 import { bls12_381 } from "@noble/curves/bls12-381.js";
-import { fetchBeacon, HttpCachingChain, HttpChainClient, MultiBeaconNode, watch } from "drand-client";
-import { fromHex, joinBytes, sha256, toHex, u32, u64 } from "./bytes.js";
-import { verifyCertificate } from "./certificate.js";
-import { startNetwork, waitUntil } from "./network.js";
+import { fetchBeacon, HttpChainClient, MultiBeaconNode } from "drand-client";
+import { fromHex, joinBytes, sha256 } from "./bytes.js";
+import { ceremonySeconds, chainId, createClient, periodSeconds, runCeremony, watchRounds } from "./drand.js";
+import { startNetwork } from "./network.js";
 
-const chainId = "tuvara-interop";
-const periodSeconds = 1;
-const ceremonySeconds = 10;
 const firstEpochRoundCount = 4;
-
-const toUnixSeconds = (text) => Date.parse(text) / 1000;
-const formatTime = (unixSeconds) => new Date(unixSeconds * 1000).toISOString();
 
 test("independent libraries verify two epochs of real processes", { timeout: 170_000 }, async (t) => {
   const nodes = await startNetwork(t, 5, { chain_id: chainId, beacon_period: `${periodSeconds}s` });
@@ -75,42 +68,3 @@ test("independent libraries verify two epochs of real processes", { timeout: 170
     assert.equal((await fetchBeacon(createClient(nodes[4], second), missedRound)).round, missedRound);
   });
 });
-
-async function runCeremony(nodes, number, members, ceremonyStart, epochStart) {
-  const body = {
-    members: members.map((node) => node.validator),
-    ceremony_start: formatTime(ceremonyStart),
-    ceremony_deadline: formatTime(ceremonyStart + ceremonySeconds),
-    epoch_start: formatTime(epochStart),
-  };
-  await Promise.all(nodes.map((node) => node.callApi(`/v1/epochs/${number}`, "PUT", body)));
-  for (const member of members) {
-    await waitUntil(async () => assert.equal((await member.callApi(`/v1/epochs/${number}`)).state, "succeeded"));
-  }
-  const certificate = await members[0].callApi(`/v1/epochs/${number}/certificate`);
-  const announcement = { ...body, epoch: number };
-  return { announcement, members, certificate, groupKey: verifyCertificate(chainId, announcement, certificate) };
-}
-
-/** Returns a client that is pinned to values computed from the verified certificate, not read from the node. */
-function createClient(node, { announcement, certificate, groupKey }) {
-  const chainHash = sha256(
-    u32(periodSeconds), u64(toUnixSeconds(announcement.epoch_start)),
-    fromHex(groupKey), fromHex(certificate.ceremony_id), `${chainId}-${announcement.epoch}`,
-  );
-  const chainVerificationParams = { chainHash: toHex(chainHash), publicKey: groupKey };
-  const options = { disableBeaconVerification: false, noCache: true, chainVerificationParams };
-  const url = `http://${node.apiAddress}/v1/epochs/${announcement.epoch}/beacon`;
-  return new HttpChainClient(new HttpCachingChain(url, options), options);
-}
-
-/** Follows the beacon up to lastRound. drand-client throws on a round that fails verification. */
-async function watchRounds(node, epoch, lastRound) {
-  const startMs = Date.parse(epoch.announcement.epoch_start);
-  while (Date.now() < startMs) {
-    await sleep(startMs - Date.now());
-  }
-  for await (const beacon of watch(createClient(node, epoch), new AbortController(), { retriesOnFailure: 0 })) {
-    if (beacon.round >= lastRound) return;
-  }
-}

@@ -50,6 +50,21 @@ export async function waitUntil(check) {
   }
 }
 
+/** Starts a follower of upstream, a node or a follower, and stops it when the test ends. */
+export async function startFollower(testContext, upstream, trustedKey) {
+  const { directory } = upstream;
+  const [apiAddress] = await findFreeAddresses(1);
+  const flags = [`--upstream=${upstream.apiAddress}`, `--trusted-key=${trustedKey}`, `--data=follower-${apiAddress}`, `--api=${apiAddress}`];
+  const follower = spawn("./tuvara", ["follow", ...flags, "--log-level=error"], { cwd: directory, stdio: ["ignore", "ignore", "inherit"] });
+  const exit = once(follower, "exit");
+  testContext.after(async () => {
+    follower.kill();
+    assert.deepEqual(await exit, [0, null]);
+  });
+  await waitUntil(async () => assert.ok((await fetch(`http://${apiAddress}/readyz`)).ok));
+  return { directory, apiAddress };
+}
+
 class Node {
   constructor(directory, name, listenAddress, apiAddress) {
     Object.assign(this, { directory, name, listenAddress, apiAddress });

@@ -45,7 +45,7 @@ func TestFollowerServesTheSameAfterPowerLoss(t *testing.T) {
 		localnet.Run(t, localnet.Options{NodeCount: 4}, func(ctx context.Context, network *localnet.Network) error {
 			for epoch := uint64(1); epoch <= 2; epoch++ {
 				_, err := network.RunEpoch(ctx, observer.Plan{Epoch: epoch, Members: network.Nodes, CeremonyTimeout: time.Minute,
-					ProtocolVersion: chain.ProtocolVersion3, BeaconPeriod: chain.ChainPaced})
+					Protocol: manifest.Protocol{ProtocolVersion: chain.ProtocolVersion3}, BeaconPeriod: chain.ChainPaced})
 				require.NoError(t, err)
 				require.NoError(t, observer.ForEach(network.Nodes, func(_ int, node manifest.Node) error {
 					_, err := network.Connect(node).ReleaseRound(ctx, epoch, followerRoundCount)

@@ -114,7 +114,7 @@ func (d chainDriver) compareReplies(follower *localnet.Follower, paths ...string
 	}
 }
 
-// activateVersion3Epoch returns the paths of the epoch's first round, its info and a message, once the first validator serves them.
+// activateVersion3Epoch returns paths of the epoch that never change.
 func (d chainDriver) activateVersion3Epoch(epoch uint64, members []manifest.Node, period chain.BeaconPeriod) (paths []string) {
 	d.t.Helper()
 	announcement := buildAnnouncement(epoch, members, driverLeadTime)
@@ -137,7 +137,7 @@ func (d chainDriver) activateVersion3Epoch(epoch uint64, members []manifest.Node
 		}
 		return err
 	})
-	for _, suffix := range []string{"handover", "beacon/public/1", "beacon/public/2", "messages/7"} {
+	for _, suffix := range []string{"handover", "beacon/public/1", "beacon/public/3", "messages/7"} {
 		paths = append(paths, fmt.Sprintf("/v1/epochs/%d/%s", epoch, suffix))
 	}
 	if epoch > 1 {
