@@ -150,8 +150,8 @@ func (n *Node) openEpochs() (err error) {
 		Self: n.ID(),
 		Ceremonies: ceremonyrunner.Config{
 			Network: n.config.Network, Key: n.key, Clock: n.clock, Pacer: n.pacer, Logger: n.config.Logger,
-			Send: func(peer chain.ValidatorID, priority transport.Priority, payload []byte) bool {
-				return n.mesh.Send(peer, priority, n.gossip.AttachEarliestRecord(peer, payload))
+			Send: func(peer chain.ValidatorID, priority transport.Priority, payload []byte, rest ...[]byte) bool {
+				return n.mesh.Send(peer, priority, n.gossip.AttachEarliestRecord(peer, payload), rest...)
 			},
 			GetTenure: func(announcedAt time.Time) standby.Tenure { return n.gossip.GetTenure(announcedAt) },
 

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -14,18 +15,41 @@ func TestBatchFrameDecodesToItsMessages(t *testing.T) {
 		var messages []*SignedMessage
 		batch := &MessageBatch{FetchId: uint64(len(bodySizes)) << 61}
 		for _, size := range bodySizes {
-			message := &SignedMessage{Kind: 1, Author: 2, Body: bytes.Repeat([]byte{3}, size)}
+			message := &SignedMessage{Kind: 1, Author: 2, Signature: []byte{5}, Body: bytes.Repeat([]byte{3}, size)}
 			messages = append(messages, message)
 			batch.Messages = protowire.AppendBytes(batch.Messages, Marshal(message))
 		}
 		expected := &CeremonyFrame{CeremonyId: bytes.Repeat([]byte{4}, 32), Payload: &CeremonyFrame_Batch{Batch: batch}}
-		payload, frame := EncodeBatchFrame(expected.CeremonyId, batch.FetchId, messages)
-		var decoded MeshFrame
-		if err := Unmarshal(payload, &decoded); err != nil || !proto.Equal(decoded.GetCeremony(), expected) || !proto.Equal(frame, expected) {
-			t.Errorf("with bodies of %v bytes, the payload or the frame differs, with error %v", bodySizes, err)
+		var bodies [][]byte
+		for _, message := range messages {
+			bodies = append(bodies, message.Body)
 		}
-		if len(payload) != cap(payload) {
-			t.Errorf("with bodies of %v bytes, the payload has %d bytes in a buffer of %d", bodySizes, len(payload), cap(payload))
+		segments := EncodeBatchFrame(expected.CeremonyId, batch.FetchId, messages)
+		var decoded MeshFrame
+		err := Unmarshal(slices.Concat(segments...), &decoded)
+		if received := decoded.GetCeremony().GetBatch(); received != nil {
+			received.Messages = normalizeMessages(t, received.Messages)
+		}
+		if err != nil || !proto.Equal(decoded.GetCeremony(), expected) {
+			t.Errorf("with bodies of %v bytes, the frame differs, with error %v", bodySizes, err)
+		}
+		for index, body := range bodies {
+			if len(body) > 0 && &segments[2*index+1][0] != &body[0] {
+				t.Errorf("with bodies of %v bytes, body %d is copied", bodySizes, index)
+			}
 		}
 	}
+}
+
+// normalizeMessages puts the fields of each message in the order of Marshal.
+func normalizeMessages(t *testing.T, messages []byte) (normalized []byte) {
+	for len(messages) > 0 {
+		var message SignedMessage
+		data, size := protowire.ConsumeBytes(messages)
+		if err := Unmarshal(data, &message); size < 0 || err != nil {
+			t.Fatalf("a message has the size %d and the error %v", size, err)
+		}
+		normalized, messages = protowire.AppendBytes(normalized, Marshal(&message)), messages[size:]
+	}
+	return normalized
 }

@@ -19,7 +19,7 @@ const (
 	UnknownFrame FrameKind = iota
 	gossipFrame
 	gossipTopicFrame
-	dealingFrame
+	DealingFrame
 	fetchReplyFrame
 )
 
@@ -126,7 +126,7 @@ func (c *frameClassifier) classifyBatch(batch []byte) FrameKind {
 			kind = fetchReplyFrame
 		}
 		if number == c.messagesField && c.beginsWithDealing(value) {
-			return dealingFrame
+			return DealingFrame
 		}
 	}
 	return kind

@@ -48,7 +48,9 @@ func (s Statement) Prove(witness secret.Scalar) []byte {
 }
 
 // Verify reports whether encoded is a canonical, valid proof of the statement.
-func (s Statement) Verify(encoded []byte) bool { return VerifyAll([]Statement{s}, [][]byte{encoded})[0] }
+func (s Statement) Verify(encoded []byte) bool {
+	return VerifyAll([]Statement{s}, [][]byte{encoded})[0]
+}
 
 // VerifyAll returns the exact verdict of [Statement.Verify] for each statement and its proof. Many statements whose only base is
 // the generator take a fraction of the time.

@@ -55,9 +55,8 @@ func (c *Ceremony) advanceBodies() {
 		for index, dealer := range transfer.Dealers {
 			dealings[index] = c.parameters.cutDealing(c.transcript.listByAuthor(KindDealing, dealer)[0], transfer.Recipients[0], transfer.Form).toWire()
 		}
-		payload, frame := wire.EncodeBatchFrame(c.parameters.id[:], transfer.FetchID, dealings)
-		c.outbox.send(Envelope{
-			Recipients: transfer.Recipients, Frame: frame, payload: payload,
+		c.outbox.output.Envelopes = append(c.outbox.output.Envelopes, Envelope{
+			Recipients: transfer.Recipients, segments: wire.EncodeBatchFrame(c.parameters.id[:], transfer.FetchID, dealings),
 			// Only this member's own signature must be on its disk first.
 			IsBulk: len(dealings) > 0, IsImmediate: !slices.Contains(transfer.Dealers, c.parameters.self),
 		})

@@ -96,22 +96,23 @@ type Output struct {
 // Envelope is a frame for some connected members.
 type Envelope struct {
 	Recipients []int
-	Frame      *wire.CeremonyFrame
+	// Frame is nil for a transfer of dealings.
+	Frame *wire.CeremonyFrame
 	// IsBulk lets other frames overtake this one.
 	IsBulk bool
 	// IsImmediate marks a frame without a signature of this member, which need not wait for a sync.
 	IsImmediate bool
 
-	// payload is the result of Encode, if that is known.
-	payload []byte
+	// segments is the result of Encode for a transfer.
+	segments [][]byte
 }
 
-// Encode returns the bytes of the MeshFrame.
-func (e Envelope) Encode() []byte {
-	if e.payload != nil {
-		return e.payload
+// Encode returns the bytes of the MeshFrame as at least one segment. The caller must not modify them.
+func (e Envelope) Encode() [][]byte {
+	if e.segments != nil {
+		return e.segments
 	}
-	return wire.Marshal(&wire.MeshFrame{Payload: &wire.MeshFrame_Ceremony{Ceremony: e.Frame}})
+	return [][]byte{wire.Marshal(&wire.MeshFrame{Payload: &wire.MeshFrame_Ceremony{Ceremony: e.Frame}})}
 }
 
 // Ceremony is not safe for concurrent use. Members are identified by their positions in the announcement, from 1.

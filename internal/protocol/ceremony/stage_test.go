@@ -16,7 +16,9 @@ import (
 func (f *fixture) listSentMessages(output Output, member int) (messages []*Message) {
 	for _, envelope := range output.Envelopes {
 		if slices.Contains(envelope.Recipients, member) {
-			decoded, err := DecodeBatch(envelope.Frame.GetBatch())
+			var frame wire.MeshFrame
+			require.NoError(f.t, wire.Unmarshal(slices.Concat(envelope.Encode()...), &frame))
+			decoded, err := DecodeBatch(frame.GetCeremony().GetBatch())
 			require.NoError(f.t, err)
 			messages = append(messages, decoded...)
 		}

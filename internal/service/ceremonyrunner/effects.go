@@ -50,24 +50,28 @@ func (r *Runner) storeRecords(records []ceremony.Record, mustSync bool) {
 
 func (r *Runner) sendEnvelope(envelope ceremony.Envelope) {
 	config := &r.runtime.config
-	payload := envelope.Encode()
+	segments := envelope.Encode()
 	priority, recipients := transport.PriorityControl, envelope.Recipients
 	if envelope.IsBulk {
 		priority = transport.PriorityBulk
 	}
 	send := func() {
 		for _, member := range recipients {
-			config.Send(r.getMemberID(member), priority, payload)
+			config.Send(r.getMemberID(member), priority, segments[0], segments[1:]...)
 		}
 	}
 	if envelope.IsImmediate || config.Queue.IsSynced() {
 		send()
 		return
 	}
-	r.addUnsentBytes(recipients, len(payload))
+	size := 0
+	for _, segment := range segments {
+		size += len(segment)
+	}
+	r.addUnsentBytes(recipients, size)
 	config.Queue.Submit(nil, false, func() {
 		send()
-		r.addUnsentBytes(recipients, -len(payload))
+		r.addUnsentBytes(recipients, -size)
 	})
 }
 

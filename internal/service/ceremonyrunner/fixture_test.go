@@ -2,6 +2,7 @@ package ceremonyrunner
 
 import (
 	"log/slog"
+	"slices"
 	"testing"
 	"time"
 
@@ -88,9 +89,9 @@ func (f *fixture) StartSlice(slice Slice, finish func(ceremony.VerifyResult, err
 	return func() { started.isCancelled = true }
 }
 
-func (f *fixture) recordPayload(_ chain.ValidatorID, _ transport.Priority, payload []byte) bool {
+func (f *fixture) recordPayload(_ chain.ValidatorID, _ transport.Priority, payload []byte, rest ...[]byte) bool {
 	var frame wire.MeshFrame
-	require.NoError(f.t, wire.Unmarshal(payload, &frame))
+	require.NoError(f.t, wire.Unmarshal(slices.Concat(payload, slices.Concat(rest...)), &frame))
 	messages, err := ceremony.DecodeBatch(frame.GetCeremony().GetBatch())
 	require.NoError(f.t, err)
 	f.sentMessages = append(f.sentMessages, messages...)

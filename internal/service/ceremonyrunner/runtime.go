@@ -56,8 +56,8 @@ type Config struct {
 	Queue   Queue
 	Pacer   *pacer.Pacer
 	Logger  *slog.Logger
-	// Send queues a mesh frame, and reports whether the peer is connected.
-	Send func(chain.ValidatorID, transport.Priority, []byte) bool
+	// Send queues a mesh frame, which is payload followed by rest, and reports whether the peer is connected.
+	Send func(peer chain.ValidatorID, priority transport.Priority, payload []byte, rest ...[]byte) bool
 	// Charge takes the CPU time that a peer's frame caused from its budget.
 	Charge func(chain.ValidatorID, time.Duration)
 	// IsBacklogged reports whether the send queue to a peer is long.

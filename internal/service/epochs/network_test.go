@@ -168,9 +168,9 @@ func (n *testNetwork) openNode(node *testNode) error {
 				}
 				return standby.TenureActive
 			},
-			Send: func(peer chain.ValidatorID, _ transport.Priority, payload []byte) bool {
+			Send: func(peer chain.ValidatorID, _ transport.Priority, payload []byte, rest ...[]byte) bool {
 				node.sentCount.Add(1)
-				return n.sendFrame(peer, testFrame{id, payload})
+				return n.sendFrame(peer, testFrame{id, slices.Concat(payload, slices.Concat(rest...))})
 			},
 		},
 		ListClockOffsets: func(int) []time.Duration {

@@ -151,9 +151,9 @@ func (s *Service) NotifyAddressChange(id chain.ValidatorID) {
 
 // Send queues a frame for peer, and returns false if there is no connection. Frames queued on a connection that ends
 // are lost; Handler.PeerConnected announces its successor.
-func (s *Service) Send(peer chain.ValidatorID, priority transport.Priority, payload []byte) bool {
+func (s *Service) Send(peer chain.ValidatorID, priority transport.Priority, payload []byte, rest ...[]byte) bool {
 	conn := s.getConnection(peer)
-	return conn != nil && conn.Send(priority, payload)
+	return conn != nil && conn.Send(priority, payload, rest...)
 }
 
 func (s *Service) getConnection(peer chain.ValidatorID) *transport.Conn {

@@ -57,7 +57,7 @@ type Conn struct {
 	handledFrame atomic.Pointer[trafficCounters]
 
 	// unwritten is the rest of the payload that is being encrypted. It belongs to the writer.
-	unwritten []byte
+	unwritten segments
 
 	sendMutex sync.Mutex
 	sendState sendState

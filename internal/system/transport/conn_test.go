@@ -32,6 +32,19 @@ func TestControlFramesOvertakeQueuedBulkFrames(t *testing.T) {
 	})
 }
 
+func TestSegmentsArriveAsOneFrame(t *testing.T) {
+	runOnVirtualNetwork(t, func(t *testing.T, network *transporttest.Network) {
+		sender, receiver := startConnection(t, network)
+		sender.Send(transport.PriorityBulk, nil, []byte("a"), nil, []byte(largePayload), []byte("b"), nil)
+		synctest.Wait()
+		sender.Send(transport.PriorityBulk, nil, nil, nil)
+		sender.Send(transport.PriorityControl, []byte("con"), []byte("trol"))
+		for _, expected := range []string{"a" + largePayload + "b", "control", ""} {
+			expectFrame(t, receiver, expected)
+		}
+	})
+}
+
 func TestQueuedFramesShareWrites(t *testing.T) {
 	runOnVirtualNetwork(t, func(t *testing.T, network *transporttest.Network) {
 		const frameCount = 1000

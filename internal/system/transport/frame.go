@@ -29,13 +29,15 @@ const (
 type frame struct {
 	kind    frameKind
 	payload []byte
-	sentAt  time.Time // of a heartbeat
+	// rest continues the payload of a frame that is being sent.
+	rest   [][]byte
+	sentAt time.Time // of a heartbeat
 }
 
 // appendHeader appends all of f but its payload.
 func appendHeader(buffer []byte, f frame) []byte {
 	if f.kind == frameData {
-		return binary.BigEndian.AppendUint32(buffer, uint32(len(f.payload)))
+		return binary.BigEndian.AppendUint32(buffer, uint32(segments{f.payload, f.rest}.computeSize()))
 	}
 	buffer = binary.BigEndian.AppendUint32(buffer, uint32(-f.kind))
 	return binary.BigEndian.AppendUint64(buffer, uint64(f.sentAt.UnixMicro()))

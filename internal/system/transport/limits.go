@@ -84,7 +84,7 @@ const (
 	dialStagger       = 250 * time.Millisecond // RFC 8305, section 5
 	maxIPsPerFamily   = 4
 
-	queueEntryOverhead = 32
+	queueEntryOverhead = 48
 	// crypto/tls keeps, for each connection, a buffer for the largest record that it has received.
 	recordSize = 4 << 10
 	// lookaheadSize lets one read return a small frame, or the rest of a record and the next header.

@@ -10,31 +10,53 @@ const (
 	priorityCount
 )
 
+// segments is a payload that is the concatenation of first and rest.
+type segments struct {
+	first []byte
+	rest  [][]byte
+}
+
+func (s segments) computeSize() int {
+	size := len(s.first)
+	for _, segment := range s.rest {
+		size += len(segment)
+	}
+	return size
+}
+
+// discardPrefix removes count bytes of first. Afterwards first is empty only if all segments are.
+func (s *segments) discardPrefix(count int) {
+	s.first = s.first[count:]
+	for len(s.first) == 0 && len(s.rest) > 0 {
+		s.first, s.rest = s.rest[0], s.rest[1:]
+	}
+}
+
 // sendQueue is one FIFO of payloads per priority.
 type sendQueue struct {
-	payloads [priorityCount][][]byte
+	payloads [priorityCount][]segments
 	size     int
 }
 
-func (q *sendQueue) push(priority Priority, payload []byte) {
+func (q *sendQueue) push(priority Priority, payload segments) {
 	q.payloads[priority] = append(q.payloads[priority], payload)
-	q.size += len(payload) + queueEntryOverhead
+	q.size += payload.computeSize() + queueEntryOverhead
 }
 
-// pop returns nil if the queue is empty.
-func (q *sendQueue) pop() (payload []byte) {
+// pop returns an empty payload if the queue is empty.
+func (q *sendQueue) pop() (payload segments) {
 	for priority, payloads := range q.payloads {
 		if len(payloads) == 0 {
 			continue
 		}
 		payload = payloads[0]
-		payloads[0] = nil
+		payloads[0] = segments{}
 		q.payloads[priority] = payloads[1:]
 		if len(payloads) == 1 {
 			q.payloads[priority] = nil // releases the backing array
 		}
-		q.size -= len(payload) + queueEntryOverhead
+		q.size -= payload.computeSize() + queueEntryOverhead
 		return payload
 	}
-	return nil
+	return segments{}
 }

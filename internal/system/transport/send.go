@@ -27,16 +27,17 @@ type sendState struct {
 	ticksSinceWrite, ticksSinceHeartbeat int32
 }
 
-// Send queues a frame and never blocks. The caller must not modify payload afterwards. Send returns false if the
-// connection is closed; an oversized payload or a full queue closes it.
-func (c *Conn) Send(priority Priority, payload []byte) bool {
+// Send queues a frame and never blocks. Its payload is first followed by rest, which spares dealings a copy. The caller must
+// not modify them afterwards. Send returns false if the connection is closed; an oversized payload or a full queue closes it.
+func (c *Conn) Send(priority Priority, first []byte, rest ...[]byte) bool {
+	payload := segments{first, rest}
 	isQueued, err := c.enqueueFrame(priority, payload)
 	if err != nil {
 		c.closeWithWarning(err)
 	}
 	if isQueued {
 		c.countSentFrame(payload)
-		c.transport.chargeLink(c.info.Peer, budget.EstimateFrameCost(len(payload)))
+		c.transport.chargeLink(c.info.Peer, budget.EstimateFrameCost(payload.computeSize()))
 		c.transport.limitTotalBacklog()
 	}
 	return isQueued
@@ -108,14 +109,14 @@ func (c *Conn) CloseAfterFlush() {
 	c.scheduleWrite(PriorityControl)
 }
 
-func (c *Conn) enqueueFrame(priority Priority, payload []byte) (isQueued bool, err error) {
+func (c *Conn) enqueueFrame(priority Priority, payload segments) (isQueued bool, err error) {
 	c.sendMutex.Lock()
 	defer c.sendMutex.Unlock()
 	if c.sendState.isFlushing || c.ctx.Err() != nil {
 		return false, nil
 	}
 	limits := kindProperties[c.info.Kind]
-	if err := checkFrameSize(int64(len(payload)), limits.maxFrameSize); err != nil {
+	if err := checkFrameSize(int64(payload.computeSize()), limits.maxFrameSize); err != nil {
 		return false, err
 	}
 	queue := &c.sendState.queue
@@ -134,7 +135,7 @@ func (s *sendState) hasControlFrame() bool {
 
 // finishFrame releases the payload that the writer has encrypted.
 func (c *Conn) finishFrame() {
-	c.unwritten = nil
+	c.unwritten = segments{}
 	c.sendMutex.Lock()
 	defer c.sendMutex.Unlock()
 	c.sendState.writingSize = 0
@@ -155,10 +156,10 @@ func (c *Conn) dequeueFrame(mayBeBulk bool) (frame, bool) {
 		return frame{kind: frameKind(kind), sentAt: c.transport.config.Clock.Now().Wall}, true
 	}
 	payload := state.queue.pop()
-	state.writingSize = len(payload)
+	state.writingSize = payload.computeSize()
 	c.updateBacklog()
 	c.transport.counters.framesSent.Add(1)
-	return frame{payload: payload}, true
+	return frame{payload: payload.first, rest: payload.rest}, true
 }
 
 // closeGracefully waits until the peer closes or flushTimeout passes. Closing a socket with unread input would send a

@@ -79,10 +79,13 @@ func (c *Conn) findCounters(payload []byte) *trafficCounters {
 	return &c.transport.traffic.frames[wire.ClassifyMeshFrame(payload)]
 }
 
-func (c *Conn) countSentFrame(payload []byte) {
-	counters := c.findCounters(payload)
+func (c *Conn) countSentFrame(payload segments) {
+	counters := &c.transport.traffic.frames[wire.DealingFrame] // No other kind has several segments.
+	if len(payload.rest) == 0 {
+		counters = c.findCounters(payload.first)
+	}
 	counters.framesSent.Add(1)
-	counters.bytesSent.Add(uint64(len(payload)))
+	counters.bytesSent.Add(uint64(payload.computeSize()))
 }
 
 func (c *Conn) countReceivedFrame(payload []byte) {

@@ -77,7 +77,7 @@ func (c *Conn) writeWithoutBlocking(priority Priority) {
 		if err == nil && !isBlocked {
 			isBlocked, err = c.socket.tryFlush()
 		}
-		if err == nil && !isBlocked && len(c.unwritten) == 0 {
+		if err == nil && !isBlocked && len(c.unwritten.first) == 0 {
 			c.releaseWriter()
 			return
 		}
@@ -104,7 +104,7 @@ func (c *Conn) writeAndBlock(err error) {
 			break
 		}
 		c.sendMutex.Lock()
-		isEmpty := len(c.unwritten) == 0 && c.sendState.queue.size == 0 && !c.sendState.hasControlFrame()
+		isEmpty := len(c.unwritten.first) == 0 && c.sendState.queue.size == 0 && !c.sendState.hasControlFrame()
 		isFlushing := c.sendState.isFlushing
 		c.sendMutex.Unlock()
 		switch {
@@ -142,21 +142,21 @@ func (c *Conn) encryptBatch(priority Priority) (needsDrain bool, err error) {
 	c.socket.startBatch()
 	size := 0
 	for size < writeBatchSize && err == nil {
-		if len(c.unwritten) == 0 {
+		if len(c.unwritten.first) == 0 {
 			next, ok := c.dequeueFrame(size < bulkLimit)
 			if !ok {
 				break
 			}
 			count, _ := records.Write(appendHeader(records.AvailableBuffer(), next)) // records retains its first error.
 			size += count
-			c.unwritten = next.payload
+			c.unwritten = segments{next.payload, next.rest}
 		}
 		var count int
-		count, err = records.Write(c.unwritten[:min(len(c.unwritten), max(0, writeBatchSize-size))])
+		count, err = records.Write(c.unwritten.first[:min(len(c.unwritten.first), max(0, writeBatchSize-size))])
 		size += count
-		c.unwritten = c.unwritten[count:]
+		c.unwritten.discardPrefix(count)
 	}
-	if len(c.unwritten) == 0 {
+	if len(c.unwritten.first) == 0 {
 		c.finishFrame()
 	}
 	return size == 0 && priority == PriorityBulk && bulkLimit <= 0, cmp.Or(err, records.Flush())

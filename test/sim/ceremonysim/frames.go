@@ -70,7 +70,10 @@ func (s *simulation) findEpoch(frame *wire.CeremonyFrame) *epoch {
 }
 
 // sendPayload receives everything that the runtime sends.
-func (p *process) sendPayload(peer chain.ValidatorID, _ transport.Priority, payload []byte) bool {
+func (p *process) sendPayload(peer chain.ValidatorID, _ transport.Priority, payload []byte, rest ...[]byte) bool {
+	if len(rest) > 0 {
+		payload = slices.Concat(append([][]byte{payload}, rest...)...)
+	}
 	recipient, outgoing := p.positions[peer], p.decodePayload(payload)
 	sender := p.findParticipant(p.findEpoch(outgoing.frame))
 	if sender == nil {
