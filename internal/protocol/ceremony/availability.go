@@ -6,6 +6,7 @@ import (
 
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/committee"
+	"github.com/tuvara-chain/tuvara/internal/protocol/dissemination"
 )
 
 // availability decides for which dealings this member may vote. Late members get their shares from the agreed dealings, so
@@ -16,8 +17,7 @@ import (
 // each prevote of round 0 comes with a bitmap of its dealers. The bitmap is true if f+1 members have sent it.
 type availability struct {
 	*parameters
-	// countSources returns the number of peers that offer a dealer's missing dealing.
-	countSources func(dealer int) int
+	bodies *dissemination.Exchange
 	// isVouched holds the hashes of the entries of the values that f+1 members have prevoted.
 	isVouched map[chain.Hash]bool
 	// unreadValues holds those values until their lists arrive. supportedCount includes the others.
@@ -37,15 +37,22 @@ type dealerClaim struct {
 	bitmap string
 }
 
-func newAvailability(parameters *parameters, countSources func(int) int) *availability {
+func newAvailability(parameters *parameters, bodies *dissemination.Exchange) *availability {
 	return &availability{
-		parameters: parameters, countSources: countSources, isVouched: map[chain.Hash]bool{},
+		parameters: parameters, bodies: bodies, isVouched: map[chain.Hash]bool{},
 		claimants: parameters.committee.NewSet(), claimWeights: map[dealerClaim]committee.Weight{},
 	}
 }
 
 func (a *availability) isAvailable(dealing *Message) bool {
 	return a.isWhole(dealing) || a.isVouched[dealing.Hash]
+}
+
+// deferRemainder leaves the rest of a dealing for after the certificate, if this member can vote without it.
+func (a *availability) deferRemainder(dealing *Message) {
+	if !a.isWhole(dealing) && a.isVouched[dealing.Hash] {
+		a.bodies.DeferRemainder(dealing.Author)
+	}
 }
 
 // addClaim takes the bitmap that came with a member's batch, after that batch.
@@ -91,6 +98,7 @@ func (a *availability) readValue(dealings *stageState, value chain.Hash) bool {
 		a.isVouched[chain.Hash(hash)] = true
 		if dealing := dealings.transcript.find(KindDealing, chain.Hash(hash)); dealing != nil {
 			dealings.items.offerItem(dealing)
+			a.deferRemainder(dealing)
 		}
 	}
 	return true

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/dissemination"
 	"github.com/tuvara-chain/tuvara/internal/wire"
 )
@@ -19,7 +20,8 @@ func (c *Ceremony) newExchange() *dissemination.Exchange {
 	return dissemination.New(dissemination.Config{
 		Self: c.parameters.self, PeerOrder: c.peers.uniformOrder, DealingSize: c.parameters.session.DealingSize(),
 		PartSize: partSize, AcceptsParts: c.parameters.acceptsParts,
-		MayHaveLegacyPeers: !c.parameters.hasDealingDigests(), IsMissing: c.admission.isMissing, IsBacklogged: c.peers.isBacklogged,
+		MayHaveLegacyPeers: !c.parameters.hasDealingDigests(), IsBacklogged: c.peers.isBacklogged,
+		IsMissing: func(hash chain.Hash) bool { return c.admission.isMissing(hash) },
 	})
 }
 
@@ -44,7 +46,12 @@ func (c *Ceremony) computeRequestCost(status *wire.DealingStatus) time.Duration 
 }
 
 func (c *Ceremony) advanceBodies() {
-	c.bodies.SetVoting(c.availability.supportedCount > 0 && c.Certificate() == nil)
+	if c.dealings.isComplete() {
+		c.bodies.StopOffers()
+	}
+	if c.Certificate() != nil {
+		c.bodies.ResumeRemainders()
+	}
 	// Late members get their shares from whole dealings, so this member completes its parts even after its own key.
 	output := c.bodies.Advance(c.selectSyncRate() != noSync || (c.bodies.HasParts() && !c.guard.isStandby))
 	for _, frame := range output.Frames {

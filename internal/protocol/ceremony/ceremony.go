@@ -156,7 +156,8 @@ func New(config Config, records []Record) (*Ceremony, error) {
 	c.quorums = &quorumFetcher{parameters: parameters, transcript: c.transcript, peers: c.peers}
 	c.relays = newRelayTable(c.peers, &c.outbox)
 	c.verification = newVerification(parameters, config)
-	c.availability = newAvailability(parameters, func(dealer int) int { return c.bodies.CountSources(dealer) })
+	c.bodies = c.newExchange()
+	c.availability = newAvailability(parameters, c.bodies)
 	lottery := newLottery(parameters, config.Key)
 	c.dealings = newStageState(StageDealings, dealingRules{c.transcript, c.verification, c.availability}, config.DealingWindow, c.transcript, c.peers, lottery)
 	c.reports = newStageState(StageReports, selectReportRules(c.dealings), config.ComplaintWindow, c.transcript, c.peers, lottery)
@@ -166,7 +167,6 @@ func New(config Config, records []Record) (*Ceremony, error) {
 		verifySignature = c.signatures.verifySignature
 	}
 	c.admission = newAdmission(c.dealings, c.reports, verifySignature, c.acceptMessage)
-	c.bodies = c.newExchange()
 	c.transcript.isRemainderObtainable = func(dealer int) bool { return c.bodies.CountSources(dealer) > 0 }
 	c.admission.wantDealing = func(holder int, hash chain.Hash) { c.bodies.WantHashes(holder, []chain.Hash{hash}) }
 	c.sync = c.newSyncer()

@@ -129,6 +129,7 @@ func (c *Ceremony) insertPart(dealing *Message) {
 	c.dealings.observeMessage(dealing)
 	c.verification.offerDealing(dealing)
 	c.bodies.AddPart(dealing.Author)
+	c.availability.deferRemainder(dealing)
 }
 
 func (t *transcript) addPart(dealing *Message) {

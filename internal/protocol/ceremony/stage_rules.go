@@ -64,7 +64,7 @@ func (r dealingRules) selectRequired(own, entries []*Message) []*Message {
 	return r.transcript.dealers.selectAsked(own, r.transcript.dealers.findLastAuthor(entries))
 }
 
-func (r dealingRules) countSources(dealer int) int { return r.availability.countSources(dealer) }
+func (r dealingRules) countSources(dealer int) int { return r.availability.bodies.CountSources(dealer) }
 
 // computeWaitEnd awaits even a failed dealer while a peer offers its dealing, which would otherwise split round 0, and while the
 // remaining burns will outlast the agreement.

@@ -8,20 +8,28 @@ import (
 
 // A member advertises to offerFanout peers in each offerInterval. Telling all peers of each dealing would take n^3 frames.
 const (
-	offerFanout   = 4
+	offerFanout   = 2
 	offerInterval = 40 * time.Millisecond
+	// A dealer tells announcementFanout peers at once. If it told all, they would fetch the dealings one by one.
+	announcementFanout = 32
 )
 
-// advertiser tells the peers, in turn, of the dealings that they may lack. It stops when each of them has been told of all.
+// advertiser tells the peers, in turn, of the dealings that they may lack. It stops when each of them has been told of all, or the
+// dealings are agreed.
 type advertiser struct {
 	*peerTable
 	// ungreeted holds the peers that wait for this member's first status.
 	ungreeted  []*peer
 	orderIndex int
 	nextOffer  timing.Deadline
+	isStopped  bool
 }
 
-func (a *advertiser) scheduleOffers() { a.nextOffer.ArmBy(a.computeNextTick(offerInterval)) }
+func (a *advertiser) scheduleOffers() {
+	if !a.isStopped {
+		a.nextOffer.ArmBy(a.computeNextTick(offerInterval))
+	}
+}
 
 func (a *advertiser) sendGreetings() {
 	for _, p := range a.ungreeted {
@@ -46,6 +54,17 @@ func (a *advertiser) answerGreeting(p *peer) {
 	}
 }
 
+func (a *advertiser) hasOffer(p *peer) bool {
+	return p.held != nil && p.advertisedCount < a.heldCount && !a.held.isSubsetOf(p.held)
+}
+
+// answerOffer keeps a peer that lags from depending on the offers that have stopped.
+func (a *advertiser) answerOffer(p *peer) {
+	if a.isStopped && a.hasOffer(p) {
+		a.queueStatus(p)
+	}
+}
+
 // sendOffers skips its turn while the upload is busy, so that the members with spare capacity get the requests.
 func (a *advertiser) sendOffers(isUploadBusy bool) {
 	if !a.nextOffer.IsDue(a.now) {
@@ -58,7 +77,7 @@ func (a *advertiser) sendOffers(isUploadBusy bool) {
 	offerCount := 0
 	for range a.PeerOrder {
 		a.orderIndex = (a.orderIndex + 1) % len(a.PeerOrder)
-		if p := a.peers[a.PeerOrder[a.orderIndex]]; p.held != nil && p.advertisedCount < a.heldCount && !a.held.isSubsetOf(p.held) {
+		if p := a.peers[a.PeerOrder[a.orderIndex]]; a.hasOffer(p) {
 			a.queueStatus(p)
 			offerCount++
 		}

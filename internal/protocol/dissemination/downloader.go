@@ -25,8 +25,6 @@ const (
 	// laggingDeliveryCount deliveries in a row must show that this member lags, by at least minLagCount dealings.
 	laggingDeliveryCount = 4
 	minLagCount          = 16
-	// maxRemainderPause exceeds the time from the last part to the certificate.
-	maxRemainderPause = 5 * time.Second
 )
 
 // downloader requests the missing dealings under one window. Each source has at most one request.
@@ -47,8 +45,6 @@ type downloader struct {
 	lastDeliveredSentAt time.Duration
 	// laggingCount is the number of deliveries in a row from sources that were far ahead.
 	laggingCount int
-	isVoting     bool
-	pauseEnd     timing.Deadline
 	// admittedCount is the number of dealings that the current event has added.
 	admittedCount int
 }
@@ -188,25 +184,6 @@ func (d *downloader) updatePhase(source *peer) {
 	}
 }
 
-func (d *downloader) setVoting(isVoting bool) {
-	if isVoting && !d.isVoting && d.phase == fetchingRemainders {
-		d.setPhase(fetchingParts)
-	}
-	d.isVoting = isVoting
-}
-
-// resumeRemainders runs when no source offers a further part. While this member votes it first pauses, but only once and for
-// maxRemainderPause, because the votes may yet need whole dealings.
-func (d *downloader) resumeRemainders() {
-	if d.isVoting && !d.pauseEnd.IsArmed() {
-		d.pauseEnd.ArmBy(d.now + maxRemainderPause)
-	}
-	if !d.isVoting || d.pauseEnd.IsDue(d.now) {
-		d.setPhase(fetchingRemainders)
-		d.requestByDealer()
-	}
-}
-
 // releaseRequest returns a request's part of the window, and lets other sources be asked for its dealings.
 func (d *downloader) releaseRequest(sent *request, lateCount int) {
 	if sent.isReleased {
@@ -317,7 +294,9 @@ func (d *downloader) advance(isActive bool) {
 		d.requestByDealer()
 	}
 	if isActive && d.phase == fetchingParts && d.partCount > 0 && d.window.hasRoom() {
-		d.resumeRemainders()
+		// No source offers a further part.
+		d.setPhase(fetchingRemainders)
+		d.requestByDealer()
 	}
 	d.requestByHash()
 }
@@ -400,9 +379,6 @@ func (d *downloader) startRequest(p *peer, next *request) {
 func (d *downloader) addDeadlines(wake *timing.Deadline) {
 	if len(d.waiting) > 0 {
 		wake.Merge(d.timer)
-	}
-	if d.phase == fetchingParts && d.isVoting {
-		wake.ArmByNext(d.now, d.pauseEnd.GetTime())
 	}
 	if d.heldCount < len(d.PeerOrder) {
 		wake.Merge(d.pushTimer)

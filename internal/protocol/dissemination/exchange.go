@@ -155,9 +155,27 @@ func (e *Exchange) AddPart(dealer int) {
 	e.downloader.addPart(dealer)
 }
 
-// SetVoting says whether this member can reach its key with parts alone. The remainders then wait, so that they take neither
+// DeferRemainder reports that this member can reach its key with its part of dealer's dealing. The remainder then takes neither
 // its link nor its CPU from the votes.
-func (e *Exchange) SetVoting(isVoting bool) { e.downloader.setVoting(isVoting) }
+func (e *Exchange) DeferRemainder(dealer int) {
+	e.downloader.dealings[dealer].isRemainderDeferred = true
+	e.downloader.updateExclusion(dealer)
+}
+
+// ResumeRemainders reports that the votes have ended.
+func (e *Exchange) ResumeRemainders() {
+	if !e.downloader.isCertified {
+		e.downloader.isCertified = true
+		e.downloader.setPhase(e.downloader.phase)
+	}
+}
+
+// StopOffers reports that the dealings are agreed. A peer that lacks one then knows its holders from their votes, or from the
+// greeting of a new connection.
+func (e *Exchange) StopOffers() {
+	e.advertiser.isStopped = true
+	e.advertiser.nextOffer.Stop()
+}
 
 // HasParts reports whether this member holds only a part of some dealer's dealing.
 func (e *Exchange) HasParts() bool { return e.downloader.partCount > 0 }
@@ -196,6 +214,7 @@ func (e *Exchange) HandleStatus(sender int, status *wire.DealingStatus) error {
 		e.advertiser.scheduleOffers()
 	}
 	e.downloader.handleStatus(p, claimed, status)
+	e.advertiser.answerOffer(p)
 	if status.GetIsAcknowledgement() {
 		e.uploader.handleAcknowledgement(p)
 	}

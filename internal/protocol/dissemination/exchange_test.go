@@ -359,8 +359,8 @@ func TestDuplicatesLengthenTimeouts(t *testing.T) {
 func TestDealerPushesOnlyToSmallCommitteesAndLegacyPeers(t *testing.T) {
 	large := newFixture(t, pullMemberCount)
 	large.publish()
-	if len(large.transfers) != 0 || large.statusCount != pullMemberCount-1 {
-		t.Errorf("a large committee got %d pushes and %d announcements, expected only an announcement to each peer", len(large.transfers), large.statusCount)
+	if len(large.transfers) != 0 || large.statusCount != announcementFanout {
+		t.Errorf("a large committee got %d pushes and %d announcements, expected only %d announcements", len(large.transfers), large.statusCount, announcementFanout)
 	}
 
 	small := newFixture(t, pushMemberCount)
@@ -483,6 +483,22 @@ func TestOffersReachEachPeerThatLacksSomethingAndThenStop(t *testing.T) {
 	}
 }
 
+func TestMemberWithAgreedDealingsOffersOnlyOnceToPeerThatShowsALack(t *testing.T) {
+	f := newFixture(t, pullMemberCount)
+	f.runEvent(f.StopOffers)
+	f.hold(9)
+	f.receiveOffer(2, 9)
+	f.wait(time.Minute)
+	if f.statusCount != 0 {
+		t.Fatalf("%d statuses were sent, expected 0", f.statusCount)
+	}
+	f.receiveOffer(3)
+	f.receiveOffer(3)
+	if f.statusCount != 1 {
+		t.Errorf("2 statuses of a peer that lacks the dealing got %d answers, expected 1", f.statusCount)
+	}
+}
+
 func TestInactiveMemberOnlyAnswers(t *testing.T) {
 	f := newFixture(t, pullMemberCount)
 	f.isInactive = true
@@ -570,32 +586,26 @@ func TestOnlyLaggingMemberOnFullLinkFetchesPartsAndThenRemainders(t *testing.T) 
 	}
 }
 
-func TestRemaindersWaitForTheVotesButNotForEver(t *testing.T) {
-	for name, resume := range map[string]func(*fixture){
-		"certificate": func(f *fixture) { f.runEvent(func() { f.SetVoting(false) }) },
-		"stall":       func(f *fixture) { f.wait(time.Millisecond) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			f := newFixture(t, pullMemberCount, func(config *Config) { config.AcceptsParts = true })
-			f.congestDownlink()
-			f.SetVoting(true)
-			f.receiveOffer(2, listRange(101, pullMemberCount)...)
-			for len(f.requests) > 0 {
-				f.deliver(f.takeRequests(2)[0])
-			}
-			f.wait(maxRemainderPause - time.Millisecond)
-			// A late dealing must not renew the pause.
-			f.runEvent(func() {
-				f.AddDealing(3)
-				f.HandleBatch(3, Batch{DealingCount: 1})
-			})
-			f.takeRequests()
-			resume(f)
-			if form := f.takeRequests(2)[0].form; form != FormRemainder {
-				t.Errorf("the requested form is %d, expected a remainder", form)
-			}
-		})
+func TestOnlyDeferredRemaindersWaitForTheVotes(t *testing.T) {
+	f := newFixture(t, pullMemberCount, func(config *Config) { config.AcceptsParts = true })
+	f.runEvent(func() {
+		f.AddPart(9)
+		f.AddPart(10)
+		f.DeferRemainder(9)
+	})
+	f.receiveOffer(2, 9, 10)
+	requireRemainder := func(dealer int) {
+		sent := f.takeRequests(2)[0]
+		if sent.form != FormRemainder || !slices.Equal(sent.dealers, []int{dealer}) {
+			t.Fatalf("the request is %v, expected the remainder of dealer %d", sent, dealer)
+		}
+		f.deliver(sent)
 	}
+	requireRemainder(10)
+	f.wait(time.Hour)
+	f.takeRequests()
+	f.runEvent(f.ResumeRemainders)
+	requireRemainder(9)
 }
 
 func TestUnaskedPartDoesNotTurnMemberToParts(t *testing.T) {

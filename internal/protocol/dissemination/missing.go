@@ -40,6 +40,8 @@ const (
 type missingDealing struct {
 	push    pushState
 	hasPart bool
+	// isRemainderDeferred lapses with isCertified.
+	isRemainderDeferred bool
 	// claimCount is the number of credible peers that claim to hold it.
 	claimCount int
 	attempts
@@ -66,7 +68,8 @@ type missingTable struct {
 
 	phase downloadPhase
 	// partCount is the number of dealings with hasPart.
-	partCount int
+	partCount   int
+	isCertified bool
 
 	pushTimer  timing.Deadline
 	lastPushAt time.Duration
@@ -88,7 +91,7 @@ func (*missingTable) canRequest(current attempts) bool {
 
 func (t *missingTable) updateExclusion(dealer int) {
 	dealing := &t.dealings[dealer]
-	isDeferred := dealing.push == pushAwaited || (dealing.hasPart && t.phase == fetchingParts)
+	isDeferred := dealing.push == pushAwaited || (dealing.hasPart && (t.phase == fetchingParts || (dealing.isRemainderDeferred && !t.isCertified)))
 	switch {
 	case t.held.contains(dealer) || isDeferred || !t.canRequest(dealing.attempts):
 		t.excluded.add(dealer)

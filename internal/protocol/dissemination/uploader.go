@@ -48,7 +48,7 @@ type uploader struct {
 	timer        timing.Deadline
 }
 
-// publish pushes this member's dealing to the peers that expect that, and announces it to the others. A push does not wait for
+// publish pushes this member's dealing to the peers that expect that, and announces it to some others. A push does not wait for
 // the window, which would need round trips to grow, but holds up the other uploads.
 func (u *uploader) publish() {
 	push := Transfer{Dealers: []int{u.Self}}
@@ -62,7 +62,7 @@ func (u *uploader) publish() {
 			if p.held != nil {
 				u.addSent(&upload{peer: p, dealers: push.Dealers})
 			}
-		default:
+		case len(u.addressed) < announcementFanout:
 			u.queueStatus(p)
 		}
 	}

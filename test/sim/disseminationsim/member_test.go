@@ -42,7 +42,8 @@ type member struct {
 	wakeAt        timing.Deadline
 	cpuState
 
-	isStopped bool
+	isStopped    bool
+	dealingDelay time.Duration
 	// intercept is nil for an honest member. Otherwise it takes the place of write.
 	intercept func(recipient int, outgoing frame)
 
@@ -168,6 +169,7 @@ func (m *member) receive(sender int, incoming frame) {
 			m.hasPart[dealer] = true
 			m.markUsable()
 			m.exchange.AddPart(dealer)
+			m.exchange.DeferRemainder(dealer)
 		}
 	}
 	m.exchange.HandleBatch(sender, batch)

@@ -51,6 +51,9 @@ func stopThird(delay time.Duration) scenario {
 	}
 }
 
+// delayOneDealer makes member 1 deal when the others are idle.
+func delayOneDealer(s *simulation) { s.members[0].dealingDelay = 3 * time.Second }
+
 // restartAll starts each member with its own dealing and a random half of the others, and without connections.
 func restartAll(s *simulation) {
 	s.meshStart = startTime

@@ -55,7 +55,7 @@ func newSimulation(seed uint64, memberCount int, scenarios ...scenario) *simulat
 				s.After(s.meshStart+s.DrawDuration(0, s.meshDuration), func() { s.connect(m, other) })
 			}
 		}
-		s.After(startTime+s.DrawDuration(0, 10*time.Millisecond), func() { m.queueEvent(m.deal) })
+		s.After(startTime+m.dealingDelay+s.DrawDuration(0, 10*time.Millisecond), func() { m.queueEvent(m.deal) })
 	}
 	return s
 }
@@ -88,11 +88,22 @@ func (s *simulation) listAvailable() (dealers []int) {
 	return dealers
 }
 
-func (s *simulation) isComplete() bool {
+// isHeldByAll reports whether each live member has dealt, and holds each available dealing in one of the forms that isHeld accepts.
+func (s *simulation) isHeldByAll(isHeld func(m *member, dealer int) bool) bool {
 	available := s.listAvailable()
 	return !slices.ContainsFunc(s.listLive(), func(m *member) bool {
-		return slices.ContainsFunc(available, func(dealer int) bool { return !m.held[dealer] })
+		return !m.held[m.position] || slices.ContainsFunc(available, func(dealer int) bool { return !isHeld(m, dealer) })
 	})
+}
+
+// finishVotes stands for the agreements and the certificate, which take no time here.
+func (s *simulation) finishVotes() {
+	for _, m := range s.members {
+		m.queueEvent(func() {
+			m.exchange.StopOffers()
+			m.exchange.ResumeRemainders()
+		})
+	}
 }
 
 // samples is sorted when it is read.
@@ -122,7 +133,10 @@ type result struct {
 
 func (s *simulation) run() (r result) {
 	const step, stepsPerCheck = 20 * time.Millisecond, 10
-	s.RunFor(startTime)
+	s.RunFor(startTime - time.Nanosecond)
+	for _, m := range s.members {
+		m.frameCount = 0
+	}
 	for !r.isComplete && s.Elapsed() < startTime+timeLimit {
 		for range stepsPerCheck {
 			s.RunFor(step)
@@ -133,7 +147,10 @@ func (s *simulation) run() (r result) {
 				}
 			}
 		}
-		r.isComplete = s.isComplete()
+		if s.isHeldByAll(func(m *member, dealer int) bool { return m.held[dealer] || m.hasPart[dealer] }) {
+			s.finishVotes()
+			r.isComplete = s.isHeldByAll(func(m *member, dealer int) bool { return m.held[dealer] })
+		}
 		if *traceFlag {
 			s.recordDownloads()
 		}
@@ -141,7 +158,7 @@ func (s *simulation) run() (r result) {
 	if *traceFlag {
 		r.trace = slices.MaxFunc(s.listLive(), func(a, b *member) int { return cmp.Compare(a.usableAt, b.usableAt) }).trace
 	}
-	// Duplicates and offers that follow the last dealing count too.
+	// Duplicates that follow the last dealing count too.
 	s.RunFor(15 * time.Second)
 	for _, m := range s.listLive() {
 		seconds := (m.completedAt - startTime).Seconds()
@@ -160,7 +177,7 @@ func (s *simulation) run() (r result) {
 
 func (s *simulation) recordDownloads() {
 	for _, m := range s.members {
-		m.trace += fmt.Sprintf("\n%v: %s", s.Elapsed()-startTime, m.exchange.DescribeDownload())
+		m.trace += fmt.Sprintf("\n%v: %s", (s.Elapsed() - startTime).Round(time.Millisecond), m.exchange.DescribeDownload())
 	}
 }
 
