@@ -85,7 +85,7 @@ func (n *Node) openHealth() error {
 	n.health.exchange = health.NewExchange(func(link gossip.LinkID, payload []byte) { n.gossip.SendTopic(link, gossip.TopicHealth, payload) })
 	n.gossip.RegisterTopic(gossip.TopicHealth, n.health.exchange)
 	n.health.members = health.NewMemberMonitor(func(peer chain.ValidatorID, payload []byte) {
-		n.mesh.Send(peer, transport.PriorityControl, payload)
+		n.mesh.Send(peer, transport.PriorityDeferrable, payload)
 	})
 	n.health.epochChanges = make(chan struct{}, 1)
 	n.services = append(n.services, n.monitorHealth)

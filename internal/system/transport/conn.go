@@ -87,7 +87,7 @@ func (t *Transport) newConn(socket *socket, stream *tls.Conn, info ConnInfo) (*C
 		return nil, ErrClosed
 	}
 	if info.Kind != KindProbe {
-		c.SendHeartbeat()
+		c.deferHeartbeat()
 	}
 	return c, nil
 }

@@ -66,6 +66,31 @@ func TestQueuedFramesShareWrites(t *testing.T) {
 	})
 }
 
+func TestDeferrableFrameSharesNextWriteOrLeavesAlone(t *testing.T) {
+	runOnVirtualNetwork(t, func(t *testing.T, network *transporttest.Network) {
+		client, server := startNode(t, network, 0), startNode(t, network, 1)
+		sender, receiver := connectNodes(t, client, server, server.Address())
+		handshakeWriteCount := client.Stats().WriteCount
+		expectWriteCount := func(expected uint64) {
+			t.Helper()
+			if count := client.Stats().WriteCount - handshakeWriteCount; count != expected {
+				t.Errorf("%d writes, expected %d", count, expected)
+			}
+		}
+		sender.Send(transport.PriorityDeferrable, []byte("report"))
+		advanceTime(0)
+		sender.Send(transport.PriorityControl, []byte("vote"))
+		expectFrame(t, receiver, "report")
+		expectFrame(t, receiver, "vote")
+		advanceTime(transport.MaxDeferral)
+		expectWriteCount(1)
+		sender.Send(transport.PriorityDeferrable, []byte("next report"))
+		advanceTime(transport.MaxDeferral)
+		expectWriteCount(2)
+		expectFrame(t, receiver, "next report")
+	})
+}
+
 func TestFullQueueClosesConnection(t *testing.T) {
 	runOnVirtualNetwork(t, func(t *testing.T, network *transporttest.Network) {
 		sender, _ := startConnection(t, network)
@@ -113,6 +138,7 @@ func TestIdleConnectionSendsOneHeartbeatPerInterval(t *testing.T) {
 		outbound, inbound := connectNodes(t, client, server, server.Address())
 		go discardFrames(outbound)
 		go discardFrames(inbound)
+		advanceTime(transport.MaxDeferral)
 		handshakeWriteCount := client.Stats().WriteCount
 		advanceTime(100 * transport.HeartbeatInterval)
 		expectCloseCause(t, outbound, nil)

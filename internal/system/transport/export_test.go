@@ -13,6 +13,7 @@ const (
 	MonitorInterval      = monitorInterval
 	LargeFrameSlotCount  = largeFrameSlotCount
 	MaxTotalExcess       = maxTotalExcess
+	MaxDeferral          = maxDeferral
 	FlushTimeout         = flushTimeout
 )
 

@@ -84,6 +84,9 @@ const (
 	dialStagger       = 250 * time.Millisecond // RFC 8305, section 5
 	maxIPsPerFamily   = 4
 
+	// maxDeferral covers the time from an announcement or a connection until the ceremony's first frame.
+	maxDeferral = 500 * time.Millisecond
+
 	queueEntryOverhead = 48
 	// crypto/tls keeps, for each connection, a buffer for the largest record that it has received.
 	recordSize = 4 << 10

@@ -8,6 +8,8 @@ const (
 	PriorityControl Priority = iota
 	PriorityBulk
 	priorityCount
+	// PriorityDeferrable is PriorityControl for a frame that may wait up to maxDeferral, to share the packet of a later one.
+	PriorityDeferrable
 )
 
 // segments is a payload that is the concatenation of first and rest.
@@ -39,6 +41,9 @@ type sendQueue struct {
 }
 
 func (q *sendQueue) push(priority Priority, payload segments) {
+	if priority == PriorityDeferrable {
+		priority = PriorityControl
+	}
 	q.payloads[priority] = append(q.payloads[priority], payload)
 	q.size += payload.computeSize() + queueEntryOverhead
 }

@@ -88,6 +88,14 @@ func (c *Conn) updateBacklog() {
 // SendHeartbeat writes a heartbeat now. If the peer has lost the connection, its reset closes this end too.
 func (c *Conn) SendHeartbeat() { c.sendClockFrame(frameHeartbeat) }
 
+// deferHeartbeat puts a heartbeat before the next frame.
+func (c *Conn) deferHeartbeat() {
+	c.sendMutex.Lock()
+	defer c.sendMutex.Unlock()
+	c.sendState.isDue[frameHeartbeat] = true
+	c.deferWrite()
+}
+
 // sendClockFrame writes a heartbeat of the given kind.
 func (c *Conn) sendClockFrame(kind frameKind) {
 	c.sendMutex.Lock()
@@ -125,7 +133,11 @@ func (c *Conn) enqueueFrame(priority Priority, payload segments) (isQueued bool,
 	if queue.size > limits.maxQueueSize {
 		return false, fmt.Errorf("%w: %d bytes, limit is %d", ErrQueueFull, queue.size, limits.maxQueueSize)
 	}
-	c.scheduleWrite(priority)
+	if priority == PriorityDeferrable {
+		c.deferWrite()
+	} else {
+		c.scheduleWrite(priority)
+	}
 	return true, nil
 }
 

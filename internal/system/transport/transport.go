@@ -103,6 +103,7 @@ type Transport struct {
 	foreignChains foreignChainTable
 
 	writers         [priorityCount]sharedWriter
+	deferredWrites  deferredWrites
 	largeFrameSlots chan struct{}
 	totalExcess     atomic.Int64
 	backlogCount    atomic.Uint64

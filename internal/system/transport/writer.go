@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"crypto/tls"
 	"sync"
+	"time"
 )
 
 // sharedWriter writes the frames of one priority for all connections, and never waits for a socket. A connection gets a
@@ -54,6 +55,36 @@ func (c *Conn) scheduleWrite(priority Priority) {
 	if state := &c.sendState; !state.hasWriter && !state.isScheduled[priority] {
 		state.isScheduled[priority] = true
 		c.transport.writers[priority].addConnection(c)
+	}
+}
+
+// deferredWrites holds the connections whose control frames wait for a later frame. One timer serves all of them.
+type deferredWrites struct {
+	mutex       sync.Mutex
+	connections []*Conn
+}
+
+// deferWrite schedules the control frames within maxDeferral, unless another write has taken them by then.
+func (c *Conn) deferWrite() {
+	deferred := &c.transport.deferredWrites
+	deferred.mutex.Lock()
+	defer deferred.mutex.Unlock()
+	if deferred.connections = append(deferred.connections, c); len(deferred.connections) == 1 {
+		time.AfterFunc(maxDeferral, deferred.scheduleWrites)
+	}
+}
+
+func (d *deferredWrites) scheduleWrites() {
+	d.mutex.Lock()
+	connections := d.connections
+	d.connections = nil
+	d.mutex.Unlock()
+	for _, conn := range connections {
+		conn.sendMutex.Lock()
+		if conn.sendState.hasControlFrame() {
+			conn.scheduleWrite(PriorityControl)
+		}
+		conn.sendMutex.Unlock()
 	}
 }
 
