@@ -242,3 +242,25 @@ func recordClientHello(f *testing.F) []byte {
 	}
 	return hello[:size]
 }
+
+func TestSimultaneousDialsOfAllMembersSucceed(t *testing.T) {
+	runOnVirtualNetwork(t, func(t *testing.T, network *transporttest.Network) {
+		const memberCount = transport.MaxInboundHandshakes + 10
+		network.Latency = time.Millisecond
+		client, server := startNode(t, network, 0), startNode(t, network, 1)
+		if server.LimitPoolSize(memberCount) < memberCount {
+			t.Skip("RLIMIT_NOFILE is too low")
+		}
+		server.SetMemberCount(memberCount)
+		results := make(chan error, memberCount)
+		for range memberCount {
+			go func() {
+				_, err := client.Probe(t.Context(), server.id, []string{server.Address()})
+				results <- err
+			}()
+		}
+		for range memberCount {
+			require.NoError(t, <-results)
+		}
+	})
+}

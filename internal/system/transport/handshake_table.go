@@ -9,11 +9,10 @@ import (
 
 // handshakeTable bounds the number and the rate of inbound handshakes, and shares them fairly between sources.
 type handshakeTable struct {
+	mutex    sync.Mutex
 	capacity int
-
-	mutex   sync.Mutex
-	slots   []*handshakeSlot // oldest first
-	sources map[netip.Prefix]*handshakeSource
+	slots    []*handshakeSlot // oldest first
+	sources  map[netip.Prefix]*handshakeSource
 }
 
 // handshakeSource is one IPv4 address or one IPv6 /64.
@@ -28,6 +27,12 @@ type handshakeSlot struct {
 	abort     func() // nil once the handshake has ended
 }
 
+func (table *handshakeTable) setCapacity(capacity int) {
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	table.capacity = capacity
+}
+
 // acquireSlot returns nil if the handshake is refused. abort is called if the slot is evicted before finishSlot.
 func (table *handshakeTable) acquireSlot(now time.Time, ip netip.Addr, abort func()) *handshakeSlot {
 	table.mutex.Lock()
@@ -40,7 +45,7 @@ func (table *handshakeTable) acquireSlot(now time.Time, ip netip.Addr, abort fun
 	if source == nil {
 		source = &handshakeSource{prefix: prefix}
 	}
-	if len(table.slots) == table.capacity {
+	if len(table.slots) >= table.capacity {
 		evicted := table.selectEviction(source, cutoff)
 		if evicted == nil {
 			return nil

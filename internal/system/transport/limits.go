@@ -71,7 +71,8 @@ const (
 	// Even a refusal costs CPU time, so connections above this rate wait in the kernel's backlog.
 	acceptsPerSecond = 1024
 	// Accepting in batches saves a timer for each connection at the limit.
-	acceptBatchSize      = 64
+	acceptBatchSize = 64
+	// maxInboundHandshakes applies to a node with fewer mesh peers than that.
 	maxInboundHandshakes = 512
 	// An inbound handshake that fails occupies its slot for at least this long, which limits the rate of those.
 	minHandshakeSlotTime = time.Second

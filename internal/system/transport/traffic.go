@@ -51,9 +51,6 @@ func (t *Transport) Charge(peer chain.ValidatorID, cost time.Duration) {
 	t.budgets.Charge(peer, cost)
 }
 
-// SetMemberCount sizes the shared reserve of the budgets for the members of this node's committees.
-func (t *Transport) SetMemberCount(count int) { t.budgets.SetMemberCount(count) }
-
 // findHandledFrame returns the counters of the frame of peer that a service has received and not finished.
 func (t *Transport) findHandledFrame(peer chain.ValidatorID) *trafficCounters {
 	t.mutex.Lock()

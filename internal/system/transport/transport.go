@@ -166,7 +166,7 @@ func Listen(config Config) (*Transport, error) {
 		descriptorLimit: int(min(limit.Cur, math.MaxInt32)),
 	}
 	t.traffic.frames = make([]trafficCounters, len(wire.ListFrameKinds()))
-	t.handshakes.capacity = t.LimitPoolSize(maxInboundHandshakes)
+	t.SetMemberCount(0)
 	t.readClock()
 	t.ctx, t.cancel = context.WithCancelCause(context.Background())
 	for priority := range priorityCount {
@@ -216,6 +216,13 @@ func (t *Transport) Address() string { return t.listener.Addr().String() }
 
 // Nonce returns the value that peers see as ConnInfo.Nonce.
 func (t *Transport) Nonce() ProcessNonce { return t.identity.nonce }
+
+// SetMemberCount sizes the shared reserve of the budgets and the handshake table for the members of this node's
+// committees, which all dial at once after a restart.
+func (t *Transport) SetMemberCount(count int) {
+	t.budgets.SetMemberCount(count)
+	t.handshakes.setCapacity(t.LimitPoolSize(max(maxInboundHandshakes, count)))
+}
 
 // LimitPoolSize returns size, but at most an eighth of the process's limit on descriptors. It is for a pool of
 // connections that peers can fill.
