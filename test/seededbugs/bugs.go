@@ -189,6 +189,8 @@ var bugs = []bug{
 	{"availability/sends_no_bitmap", ceremonyDirectory + "outbox.go", "= o.prevotedDealers", "= nil", "ceremonysim.TestMemberWithoutDealingsCompletesTheFirstQuorum"},
 	{"availability/trusts_f_bitmaps", ceremonyDirectory + "availability.go", "!wasTrue && a.claimWeights[claim] >", "!wasTrue && a.claimWeights[claim] >=", "ceremony.TestMissingDealingIsVotedForAfterFPlusOneBitmaps"},
 	{"availability/counts_repeated_bitmaps", ceremonyDirectory + "availability.go", " || !a.claimants.Add(sender)", "", "ceremony.TestMissingDealingIsVotedForAfterFPlusOneBitmaps"},
+	{"values/winner_is_not_asked", ceremonyDirectory + "value_fetcher.go", "f.requestProposedEntries(value, proposer, s, channels.sync)", "", "ceremony.TestLotteryWinnerIsAsked"},
+	{"readiness/slow_member_waits_alone", ceremonyDirectory + "readiness.go", "computeSilentFailureTime(member, c.startedAt)", "computeFailureTime(member)", "ceremony.TestPrevotesOfFPlusOneMembersCountSilence"},
 	{"readiness/votes_before_any_report", ceremonyDirectory + "stage_rules.go", "slices.ContainsFunc(r.transcript.listByAuthor(KindReport, r.transcript.self), r.isValidItem)", "r.dealings.isComplete()", "ceremony.TestOnlyVersion3PrevotesWithOwnReport"},
 	{"readiness/times_out_before_reports", ceremonyDirectory + "stage.go", " s.items.isReady,", " s.items.isReady || s.rules.mayPrevoteEarly(),", "ceremony.TestRoundHasNoTimeoutBeforeQuorumOfReports"},
 	{"ceremony/starts_two_jobs_per_worker", ceremonyDirectory + "verification.go", "2*v.jobLimit || v.awaitsDealings", "2*v.jobLimit", "ceremony.TestWorkersShareJobsOnlyOnceNoDealingIsAwaited"},

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/committee"
+	"github.com/tuvara-chain/tuvara/internal/protocol/agreement"
 	"github.com/tuvara-chain/tuvara/internal/protocol/dissemination"
 	"github.com/tuvara-chain/tuvara/internal/protocol/transcriptsync"
 	"github.com/tuvara-chain/tuvara/internal/timing"
@@ -42,10 +43,10 @@ type valueSources struct {
 	value     chain.Hash
 	holders   []int
 	holderSet *committee.Set
-	// conflictSource is the last proposer of requestConflicts.
-	conflictSource       int
-	isLeaderless, isOpen bool
-	attempt              fetchAttempt
+	// conflictSource and entrySource are the last proposers of requestConflicts and requestProposedEntries.
+	conflictSource, entrySource int
+	isLeaderless, isOpen        bool
+	attempt                     fetchAttempt
 }
 
 // fetchAttempt asks a value's holders for its list, or once that has arrived, for its entries.
@@ -104,6 +105,7 @@ func (f *valueFetcher) sendRequests(s *stageState, channels fetchChannels) {
 	proposer := s.agreement.GetProposer()
 	isBlocked := s.agreement.IsBlocked(now)
 	for _, value := range s.agreement.ListCandidateValues() {
+		f.requestProposedEntries(value, proposer, s, channels.sync)
 		f.requestValue(f.sources[value], s, channels)
 		// A sync takes two hops, so after an objection it starts before the prevote is due.
 		if proposer != 0 && s.items.isReady && s.values.isValid(value) && s.objectsTo(value) {
@@ -118,6 +120,17 @@ func (f *valueFetcher) sendRequests(s *stageState, channels fetchChannels) {
 	if isBlocked {
 		// Only the proposer is sure to hold the proofs of the value, and the prevote quorum that justifies it.
 		channels.sync.QueueUrgentPass(proposer)
+	}
+}
+
+// requestProposedEntries asks a lottery's winner, whoever else was asked. The other holders may all be silent, and the round
+// leaves one hop for this fetch. One reply bounds the duplicates.
+func (f *valueFetcher) requestProposedEntries(value chain.Hash, proposer int, s *stageState, syncer *transcriptsync.Syncer) {
+	sources := f.sources[value]
+	isLottery := s.describeAgreement().ClassifyRound(s.agreement.GetRound()) == agreement.LotteryRound
+	if isLottery && proposer != 0 && sources != nil && sources.entrySource != proposer && s.values.hasValue(value) {
+		sources.entrySource = proposer
+		syncer.FetchFrom(proposer, s.listMissingKeys(value))
 	}
 }
 

@@ -2,6 +2,7 @@ package ceremony
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 
 	"github.com/tuvara-chain/tuvara/chain"
@@ -76,5 +77,27 @@ func TestListsOfSplitRoundAreBoundedUnlessSupported(t *testing.T) {
 	}
 	if count := countFetches(202, 202+f.announcement.FaultLimit(), func(int) chain.Hash { return chain.Hash{2} }); count == 0 {
 		t.Error("the list that f+1 members have prevoted was not fetched")
+	}
+}
+
+func TestLotteryWinnerIsAskedWhileSilentVoterHoldsTheRequest(t *testing.T) {
+	f := newVersionedFixture(t, 7, chain.ProtocolVersion2)
+	for member := 2; member <= f.memberCount; member++ {
+		f.finishSync(member)
+	}
+	f.deliverFromQuorum(Message{Kind: KindDealing})
+	for member := 2; member <= f.memberCount; member++ {
+		f.deliverMessages(f.signAs(member, Message{Kind: KindRoundChange, Stage: StageDealings, Round: 1}))
+	}
+	missing := f.signAs(7, Message{Kind: KindDealing})
+	values := newValueTable(StageDealings, nil, nil)
+	value := values.addEntries(append(f.dealings.listHeldEntries(), missing))
+	// The exchange waits for this voter, which was asked first.
+	f.deliverMessages(f.signAs(2, Message{Kind: KindProposal, Stage: StageDealings, Subject: value, Body: values.getBody(value)}))
+	f.deliverMessages(f.signAs(2, Message{Kind: KindPrevote, Stage: StageDealings, Subject: value}))
+	ticket := f.session.DrawTicket(3, int(StageDealings), 1, f.keys[2].EncryptionSecret())
+	proposal := Message{Kind: KindProposal, Stage: StageDealings, Round: 1, Subject: value, Body: slices.Concat(values.getBody(value), ticket[:])}
+	if !hasFetchRequest(f.deliverMessages(f.signAs(3, proposal)), 3, missing.Hash) {
+		t.Error("the proposer was not asked for the missing dealing")
 	}
 }

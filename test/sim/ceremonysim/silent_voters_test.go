@@ -27,32 +27,46 @@ var withheldInventories = strategy{"withheld_inventories", func(a attack) {
 }}
 
 // hideAmongVoters gives a stage's reserve to the victim alone. The malicious members prevote the value with the dealings of
-// dealers, which is then the victim's, so the others cannot tell which of its f+1 voters answers.
+// dealers, which is then the victim's, and answer no request. So the others cannot tell which of its f+1 voters answers.
 func (l *lotteryAttack) hideAmongVoters(stage ceremony.Stage, dealers []int) {
 	var value []byte
 	for _, dealer := range slices.Sorted(slices.Values(dealers)) {
 		value = append(value, l.ledger.dealings[dealer][0].Hash[:]...)
 	}
+	prevote := &ceremony.Message{Kind: ceremony.KindPrevote, Stage: stage, Subject: sha256.Sum256(value)}
+	for _, a := range l.attacks {
+		for _, added := range []strategy{withheldFetchReplies, withheldInventories, falseSources[0]} {
+			a.addStrategy(added)
+		}
+	}
 	l.sendFromNearest([]int{l.victim}, l.reserves[stage]...)
-	l.sendFromNearest(l.honest, l.forgeForAll(&ceremony.Message{Kind: ceremony.KindPrevote, Stage: stage, Subject: sha256.Sum256(value)})...)
+	l.sendFromNearest(l.honest, l.forgeForAll(prevote)...)
+	l.sendHooks = append(l.sendHooks, func(author *node, message *ceremony.Message) {
+		isFirstPrevote := message.Kind == ceremony.KindPrevote && message.Stage == stage && message.Round == 0
+		if author.member == l.victim && isFirstPrevote && message.Subject != prevote.Subject {
+			l.reportViolation("the victim has prevoted %s, expected the malicious members' value %s", message.Subject, prevote.Subject)
+		}
+	})
 }
 
-func (l *lotteryAttack) installSilentVoters(stage ceremony.Stage) {
-	selected := []strategy{withheldVotes, withheldFetchReplies, withheldInventories, silentProposer, roundInflation, {"round_splitter", l.installStrategy}}
-	if stage == ceremony.StageDealings {
-		selected = append(selected, falseSources[0])
-		l.At(ceremonyStart.Add(l.timing.dealingWindow), func() { l.hideAmongVoters(stage, l.dealerOrder) })
-	} else {
-		l.plan["split_rounds.stages"] = "second"
-		l.observeCount(ceremony.KindPrecommit, l.faultLimit, func(precommit *ceremony.Message) {
-			if precommit.Stage == ceremony.StageDealings {
-				l.hideAmongVoters(stage, l.faulty)
-			}
-		})
-	}
-	for _, member := range l.faulty {
-		l.getNode(member).makeMalicious(selected...)
-	}
+// hideDealings pauses the victim at the start, so that its dealing window ends after the others have prevoted.
+func (l *lotteryAttack) hideDealings() {
+	victim := l.getNode(l.victim)
+	l.At(ceremonyStart.Add(-time.Millisecond), func() { victim.setPaused(true) })
+	l.At(ceremonyStart.Add(2*time.Second), func() { victim.setPaused(false) })
+	l.observeCount(ceremony.KindPrevote, len(l.honest)-1, func(prevote *ceremony.Message) {
+		if prevote.Stage == ceremony.StageDealings && prevote.Round == 0 {
+			l.hideAmongVoters(prevote.Stage, l.dealerOrder)
+		}
+	})
+}
+
+func (l *lotteryAttack) hideComplaints() {
+	l.observeCount(ceremony.KindPrecommit, l.faultLimit, func(precommit *ceremony.Message) {
+		if precommit.Stage == ceremony.StageDealings {
+			l.hideAmongVoters(ceremony.StageReports, l.faulty)
+		}
+	})
 }
 
 // A value's holders are asked in waves of a bounded size, so this attack needs a large committee; -sim.size raises it. No malicious
@@ -77,12 +91,22 @@ func TestSilentVotersFailNoLottery(t *testing.T) {
 func newSilentVoterSimulation(seed uint64, stage ceremony.Stage, counters sim.Counters) *simulation {
 	spec := committeeSpec{protocolVersion: cmp.Or(uint32(*versionFlag), chain.ProtocolVersion3), memberCount: max(*sizeFlag, fullSize), timeout: fullTimeout}
 	timing := defaultTiming
-	timing.burn, timing.dealingWindow = 0, 3*time.Second
+	timing.burn, timing.dealingWindow = 0, 5*time.Second
 	s := newTimedSimulation(seed, spec, timing, counters)
 	setup := &planSetup{simulation: s, plan: plan{}, faulty: s.drawMembers(s.faultLimit)}
 	setup.orderHonestMembers()
 	setup.configureHonestMachines()
+	if stage == ceremony.StageReports {
+		setup.plan["split_rounds.stages"] = "second"
+	}
 	splitter := &roundSplitter{planSetup: setup, reserves: map[ceremony.Stage][]*ceremony.Message{}}
-	(&lotteryAttack{roundSplitter: splitter}).installSilentVoters(stage)
+	for _, member := range setup.faulty {
+		s.getNode(member).makeMalicious(withheldVotes, silentProposer, roundInflation, strategy{"round_splitter", splitter.installStrategy})
+	}
+	if attack := (&lotteryAttack{roundSplitter: splitter}); stage == ceremony.StageDealings {
+		attack.hideDealings()
+	} else {
+		attack.hideComplaints()
+	}
 	return s
 }
