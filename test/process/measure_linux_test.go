@@ -107,7 +107,7 @@ func TestMeasurementRejectsBadFlags(t *testing.T) {
 		"devnet --report output --faults kill":                "--report excludes",
 		"devnet --report output --handovers flood":            `fault "flood"`,
 		"devnet --report output --handovers kill-all:1s":      "adoption delay of kill-all is 1s",
-		"devnet --report output --epochs 99":                  "more than 24 handovers",
+		"devnet --report output --epochs 102":                 "more than 100 handovers",
 		"devnet --report output --protocol-version 1":         "needs --protocol-version",
 		"devnet --report output --binary ./missing":           "--binary",
 		"devnet --report output --committee 5 --validators 4": "--committee is 5",

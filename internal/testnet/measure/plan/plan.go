@@ -18,8 +18,8 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/testnet/observer"
 )
 
-// MaxHandoverCount keeps every epoch within the default of --retain-epochs, because all are verified at the end.
-const MaxHandoverCount = 24
+// MaxHandoverCount lets a soak test outlast --retain-epochs. A node that has pruned a round without its event fails the final check.
+const MaxHandoverCount = 100
 
 // Fault is what happens to a ceremony, by default while its dealings arrive.
 type Fault string
