@@ -20,7 +20,7 @@ A profile of 42 nodes on two cores gave 5.0 ms: verification 1.3, signing 0.7, h
 
 | Change | Its own gain | Verdict |
 |---|---|---|
-| No spare processors on one core, from 3 s into the verification | BURNGAIN | Chosen |
+| No spare processors on one core, from 3 s into the verification | 5.7 to 4.5 ms and 76 to 40 context switches, for 30 nodes on one core, in one run each of a build with cgo | Chosen |
 | Square roots in the base field for the hash to the curve | A signature 0.63 to 0.50 ms, and 16 backfilled rounds 7.9 to 5.6, the best of three | Chosen |
 | The collector's buckets in lanes, `bench/beacondesigns/lanes.patch` | 52, 172 and 334 shares: 2.5, 8.6 and 14.1 ms became 3.2, 5.2 and 9.3 with IFMA, and 5.0, 8.3 and 16.1 with AVX2 | Rejected: 0.13 ms for the mean member, on some processors, for 140 lines |
 | Time slices of 0.1 ms for the node's threads, by `sched_setattr` | None: collected rounds in a ceremony of 1,000 took 128 ms instead of 104, in one run each | Rejected |

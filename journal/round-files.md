@@ -46,7 +46,7 @@ in one run, against 8 to 9 s for each start of the earlier release.
 
 ## Result
 
-[The figures](../docs/performance/interfaces.md#rounds). By itself, the file gives the syncs and bytes, the checkpoint gives the start
+[The figures](../docs/performance/rounds.md#on-one-machine). By itself, the file gives the syncs and bytes, the checkpoint gives the start
 (0.05 s, where a scan would take 0.8 by the table above), and the unlink outside the writer's lock gives the handover.
 
 ## Wrong guesses

@@ -76,7 +76,7 @@ other three, as do G5 and the CPU, memory and disk limits.
 
 ## Ten rounds a second
 
-[The figures](../docs/performance/network.md#rounds-on-real-processes) are from the second of two runs, at commit 0fb2711a. It verified 1,000 keys, 750 shares and 720,000 rounds, counted per node.
+[The figures](../docs/performance/rounds.md#half-an-hour-at-ten-rounds-a-second) are from the second of two runs, at commit 0fb2711a. It verified 1,000 keys, 750 shares and 720,000 rounds, counted per node.
 Memory rose by 0.3 MiB in each of the last two windows of five minutes. All 25 epochs were still retained, so the run does not show where that ends.
 
 The first run had three cores, and a disk that other jobs saturated. It verified everything too, with 31 to 38 MiB, but its latency was not flat. In five ceremonies the members waited
