@@ -210,12 +210,13 @@ func (t *peerTable) computeFailureTime(member int) time.Duration {
 }
 
 // computeSilentFailureTime is computeFailureTime for a member that has owed a message since dueAt, so that its silence before an
-// open check counts too.
+// open check counts too. It still has a hop to answer.
 func (t *peerTable) computeSilentFailureTime(member int, dueAt time.Duration) time.Duration {
-	if state := &t.states[member]; !state.hasOpenCheck || state.announcementDeadline != 0 {
+	state := &t.states[member]
+	if !state.hasOpenCheck || state.announcementDeadline != 0 {
 		return t.computeFailureTime(member)
 	}
-	return max(t.computeSilenceEnd(member), dueAt+t.getHopTime()+failureTimeout)
+	return max(t.computeSilenceEnd(member), max(dueAt+failureTimeout, state.checkedAt)+t.getHopTime())
 }
 
 // computeSilenceEnd returns when a member that owes a message counts as failed, unless it sends any frame.

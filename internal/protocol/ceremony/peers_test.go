@@ -105,3 +105,14 @@ func TestRelayForwardsEachRequestedMessageOnce(t *testing.T) {
 		t.Error("a request for member 9 of 7 was accepted")
 	}
 }
+
+func TestLongSilentMemberHasOneHopToAnswerItsCheck(t *testing.T) {
+	f := newFixture(t)
+	f.finishSync(2)
+	dueAt := f.clock.Monotonic
+	f.clock.Monotonic += 2 * failureTimeout
+	f.peers.checkLiveness(func(member int) bool { return member == 2 })
+	if failureAt, expected := f.peers.computeSilentFailureTime(2, dueAt), f.clock.Monotonic+f.peers.getHopTime(); failureAt != expected {
+		t.Errorf("member 2 counts as failed at %v, expected %v", failureAt, expected)
+	}
+}
