@@ -161,7 +161,7 @@ func (c *itemCollector) isCheckDue(member int) bool {
 	now, sourceCount := c.peers.clock.Monotonic, c.rules.countSources(member)
 	isAwaitedUntilFailure := c.isAwaited(member) && c.rules.computeWaitEnd(member, never, now) == never
 	switch {
-	case !isAwaitedUntilFailure || sourceCount >= ampleSourceCount || c.peers.wasCheckedAfter(member, now-checkInterval):
+	case !isAwaitedUntilFailure || sourceCount >= ampleSourceCount || c.peers.wasCheckedAfter(member, now-c.computeCheckInterval()):
 		return false
 	case c.hasQuorum:
 		return true
@@ -171,6 +171,15 @@ func (c *itemCollector) isCheckDue(member int) bool {
 		isSilent := now >= max(c.startedAt, c.peers.states[member].lastFrameAt)+checkInterval
 		return isSilent && (sourceCount > 0 || c.peers.dealers.isPrimary(member))
 	}
+}
+
+// computeCheckInterval grows while this member lacks the required weight, because no check can end that wait. If all members are
+// slow, each awaits all others, and checks at a fixed rate would take the CPU time that they lack.
+func (c *itemCollector) computeCheckInterval() time.Duration {
+	if c.hasQuorum {
+		return checkInterval
+	}
+	return max(checkInterval, (c.peers.clock.Monotonic-c.startedAt)/2)
 }
 
 // findMember sets awaitedMember to a member that satisfies a condition, if there is one. It starts at the last result, so

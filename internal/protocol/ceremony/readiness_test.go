@@ -40,6 +40,33 @@ func TestWaitForSilentDealersStartsWithQuorum(t *testing.T) {
 	f.expectReadinessAt(f.peers.getHopTime() + failureTimeout)
 }
 
+func TestChecksBackOffUntilTheQuorumOfDealings(t *testing.T) {
+	f := newVersionedFixture(t, 7, chain.ProtocolVersion2)
+	f.dealings.items.window = time.Minute
+	for member := 2; member <= f.memberCount; member++ {
+		f.finishSync(member)
+	}
+	elapsed := time.Duration(0)
+	countChecks := func(duration time.Duration) (count int) {
+		for end := elapsed + duration; elapsed < end; {
+			elapsed += scanInterval
+			f.runUntil(testStart.Add(elapsed))
+			if f.peers.states[7].hasOpenCheck {
+				count++
+				f.deliverFrame(7, f.buildLivenessFrame(true))
+			}
+		}
+		return count
+	}
+	if count := countChecks(40 * time.Second); count < 4 || count > 7 {
+		t.Errorf("member 7 got %d checks in 40 s without a quorum, expected 4 to 7", count)
+	}
+	f.deliverFromQuorum(Message{Kind: KindDealing})
+	if count := countChecks(10 * time.Second); count < 9 {
+		t.Errorf("member 7 got %d checks in 10 s with a quorum, expected at least 9", count)
+	}
+}
+
 func TestDealerThatLacksAnnouncementAndFallsSilentLosesItsGrace(t *testing.T) {
 	f := newWaitingFixture(t)
 	f.peers.states[6].hadGrace = false
