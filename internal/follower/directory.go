@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 
 	"github.com/tuvara-chain/tuvara/api"
@@ -32,6 +33,8 @@ const (
 	// handoverFileNumber is the "epoch" of the one round file that holds the handovers. Its "rounds" count them from 1, in
 	// the order of their verification, on which the light client's succession window depends.
 	handoverFileNumber = 0
+	// roundCacheSize spares popular rounds the read of a page, which costs as much as the rest of their request.
+	roundCacheSize = 4096
 )
 
 // handoverRecord and messageRecord are the values in round files, in big-endian byte order.
@@ -50,6 +53,11 @@ type (
 	}
 )
 
+type cachedRound struct {
+	roundKey
+	signature beacon.Signature
+}
+
 // chainAnnouncement is the preimage of a ceremony ID.
 type chainAnnouncement struct {
 	ChainID      string              `json:"chain_id"`
@@ -64,6 +72,8 @@ type directory struct {
 	handovers, rounds, messages *roundfile.Directory
 	announcements               diskio.EpochFiles
 	logger                      *slog.Logger
+	// roundCache is direct-mapped, and filled by reads. A round has one value, so no entry becomes wrong.
+	roundCache [roundCacheSize]atomic.Pointer[cachedRound]
 }
 
 func openDirectory(path string, key lightclient.TrustedKey, logger *slog.Logger) (*directory, error) {
@@ -178,7 +188,15 @@ func (d *directory) readHandovers() (handovers []api.Handover) {
 }
 
 func (d *directory) readRound(epoch, round uint64) (signature beacon.Signature, found bool) {
-	return signature, copy(signature[:], d.readValue(d.rounds, epoch, round)) > 0
+	key, entry := roundKey{epoch, round}, &d.roundCache[round%roundCacheSize]
+	if cached := entry.Load(); cached != nil && cached.roundKey == key {
+		return cached.signature, true
+	}
+	if copy(signature[:], d.readValue(d.rounds, epoch, round)) == 0 {
+		return signature, false
+	}
+	entry.Store(&cachedRound{key, signature})
+	return signature, true
 }
 
 func (d *directory) writeMessage(message api.MessageSignature) error {
