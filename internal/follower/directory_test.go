@@ -146,3 +146,19 @@ func TestForeignDirectoryIsRefused(t *testing.T) {
 		}
 	})
 }
+
+// A second upstream's verification of a round can end after the first one's commit.
+func TestRoundThatIsVerifiedTwiceHasOneEvent(t *testing.T) {
+	runNetworkTest(t, chain.ChainPaced, func(t *testing.T, n *testNetwork) {
+		round, eventCount := n.signRounds(1, 1), 0
+		opened, err := openArchive(n.newConfig(), func(api.Event) { eventCount++ }, func(err error) { t.Error(err) })
+		require.NoError(t, err)
+		defer opened.directory.close()
+		require.NoError(t, opened.addRound(1, 1, round.Signature))
+		opened.unsynced[roundKey{1, 1}] = round.Signature
+		require.NoError(t, opened.commitRounds())
+		if eventCount != 1 {
+			t.Errorf("the round has %d events, expected 1", eventCount)
+		}
+	})
+}
