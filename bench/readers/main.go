@@ -82,7 +82,9 @@ func run() error {
 		return fmt.Errorf("%d replies and %d failures: %w", len(latencies), failureCount, cmp.Or(err, errors.New("no request succeeded")))
 	}
 	slices.Sort(latencies)
-	getQuantile := func(fraction float64) float64 { return latencies[int(fraction*float64(len(latencies)-1))].Seconds() * 1000 }
+	getQuantile := func(fraction float64) float64 {
+		return latencies[int(fraction*float64(len(latencies)-1))].Seconds() * 1000
+	}
 	fmt.Printf("%s %s clients=%d interval=%s: %.0f replies/s, p50 %.1f ms, p99 %.1f ms, max %.1f ms, %d failures, CPU %.0f%%, RSS %d MiB\n",
 		*serverKind, *mode, *clientCount, *interval, float64(len(latencies))/duration.Seconds(), getQuantile(0.5), getQuantile(0.99), getQuantile(1),
 		failureCount, 100*(after.CPUTime()-before.CPUTime())/duration.Seconds(), after.ResidentMemory()>>20)
