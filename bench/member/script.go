@@ -73,7 +73,7 @@ func (s *script) handleEvent(event func()) {
 	if s.isSilent && s.hasDealt {
 		return
 	}
-	s.exchange.SetTime(time.Since(processStart), 0)
+	s.exchange.SetTime(time.Since(processStart))
 	event()
 	output := s.exchange.Advance(true)
 	for _, frame := range output.Frames {

@@ -263,7 +263,7 @@ func (c *Ceremony) setClock(now timing.Instant) {
 		c.peers.extendRedialGrace()
 	}
 	c.sync.SetTime(now.Monotonic, c.peers.getLatency())
-	c.bodies.SetTime(now.Monotonic, c.clock.getLocalLatency())
+	c.bodies.SetTime(now.Monotonic)
 }
 
 func (c *Ceremony) takeOutput() Output {

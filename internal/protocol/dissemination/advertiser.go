@@ -1,15 +1,10 @@
 package dissemination
 
-import (
-	"time"
+import "github.com/tuvara-chain/tuvara/internal/timing"
 
-	"github.com/tuvara-chain/tuvara/internal/timing"
-)
-
-// A member advertises to offerFanout peers in each offerInterval. Telling all peers of each dealing would take n^3 frames.
+// A member advertises to offerFanout peers in each tickInterval. Telling all peers of each dealing would take n^3 frames.
 const (
-	offerFanout   = 2
-	offerInterval = 40 * time.Millisecond
+	offerFanout = 2
 	// A dealer tells announcementFanout peers at once. If it told all, they would fetch the dealings one by one.
 	announcementFanout = 32
 )
@@ -27,7 +22,7 @@ type advertiser struct {
 
 func (a *advertiser) scheduleOffers() {
 	if !a.isStopped {
-		a.nextOffer.ArmBy(a.computeNextTick(offerInterval))
+		a.nextOffer.ArmBy(a.computeNextTick())
 	}
 }
 
@@ -38,7 +33,7 @@ func (a *advertiser) sendGreetings() {
 		}
 		if a.heldCount > 0 {
 			// The peer's greeting crosses this one. After a restart, answers would take the CPU from the dealings.
-			p.nextGreetingAt = a.now + minGreetingInterval
+			p.nextGreetingAt = a.now + minUnaskedInterval
 		}
 	}
 	a.ungreeted = nil
@@ -47,7 +42,7 @@ func (a *advertiser) sendGreetings() {
 // answerGreeting allows for a peer that dropped this member's greeting, because it lacked the announcement then.
 func (a *advertiser) answerGreeting(p *peer) {
 	if a.now >= p.nextGreetingAt {
-		p.nextGreetingAt = a.now + minGreetingInterval
+		p.nextGreetingAt = a.now + minUnaskedInterval
 		a.queueStatus(p)
 	} else if p.held == nil {
 		p.advertisedCount = 0
@@ -70,7 +65,7 @@ func (a *advertiser) sendOffers(isUploadBusy bool) {
 	if !a.nextOffer.IsDue(a.now) {
 		return
 	}
-	a.nextOffer = timing.NewDeadline(a.computeNextTick(offerInterval))
+	a.nextOffer = timing.NewDeadline(a.computeNextTick())
 	if isUploadBusy {
 		return
 	}

@@ -13,18 +13,16 @@ import (
 const (
 	// A failed request pauses its source for minBackoff, which doubles with each further unit of penalty.
 	minBackoff = 200 * time.Millisecond
-	maxBackoff = 30 * time.Second
-	// checkInterval is the time between two checks of the requests in flight.
-	checkInterval = 40 * time.Millisecond
-	// hedgeDelay is the time without a new dealing after which each check hedges a request.
+	// hedgeDelay is the time without a new dealing after which each tick hedges a request, or a missing push is requested.
 	hedgeDelay = 100 * time.Millisecond
 	// The timeouts double each time that the duplicates use up their budget, up to maxTimeoutDoublingCount times.
 	maxTimeoutDoublingCount = 3
-	// A request by dealer takes at most the window divided by minRequestCount, which keeps bursts short.
+	// No request lasts longer than maxTimeoutStretch timeouts, even if its source trickles other dealings so that this member is never idle.
+	maxTimeoutStretch = 4
+	// A request by dealer takes at most the window divided by minRequestCount, which keeps bursts short. It has room for two parts.
 	minRequestCount = 8
-	// laggingDeliveryCount deliveries in a row must show that this member lags, by at least minLagCount dealings.
-	laggingDeliveryCount = 4
-	minLagCount          = 16
+	// minLagCount keeps the first few dealings from showing that this member lags.
+	minLagCount = 16
 )
 
 // downloader requests the missing dealings under one window. Each source has at most one request.
@@ -43,8 +41,6 @@ type downloader struct {
 	progressAt, checkedAt time.Duration
 	// lastDeliveredSentAt is when the latest of the delivered requests was sent.
 	lastDeliveredSentAt time.Duration
-	// laggingCount is the number of deliveries in a row from sources that were far ahead.
-	laggingCount int
 	// admittedCount is the number of dealings that the current event has added.
 	admittedCount int
 }
@@ -159,7 +155,7 @@ func (d *downloader) recordDelivery(p *peer, size int) {
 	p.lastSize = size
 	d.lastDeliveredSentAt = max(d.lastDeliveredSentAt, p.request.sentAt)
 	d.setPenalty(p, 0)
-	d.window.latencies.add(p.lastLatency)
+	d.candidates.latencies.add(p.lastLatency)
 	if p.step == sourceRequested {
 		d.window.adjust(size, p.lastLatency)
 	}
@@ -172,14 +168,8 @@ func (d *downloader) recordDelivery(p *peer, size int) {
 // updatePhase turns to parts when this member's link is full, and its sources hold over twice as many dealings. Those then vote
 // long before it has every body, and it can follow them. A shortage that slows all members changes nothing.
 func (d *downloader) updatePhase(source *peer) {
-	if d.phase != fetchingWholes || !d.AcceptsParts || d.isPushCommittee() {
-		return
-	}
-	d.laggingCount++
-	if !d.window.isCongested() || source.held.countDifference(d.held) < d.heldCount+minLagCount {
-		d.laggingCount = 0
-	}
-	if d.laggingCount == laggingDeliveryCount {
+	canSwitch := d.phase == fetchingWholes && d.AcceptsParts && !d.isPushCommittee()
+	if canSwitch && d.window.isCongested() && source.held.countDifference(d.held) >= d.heldCount+minLagCount {
 		d.setPhase(fetchingParts)
 	}
 }
@@ -209,7 +199,7 @@ func (d *downloader) startBackoff(p *peer, penalty int) {
 	d.setPenalty(p, p.penalty+penalty)
 	p.step = sourceBackingOff
 	p.lastSize = 0
-	p.retryAt = d.now + timing.ComputeBackoff(minBackoff+d.getExtraTime()/2, maxBackoff, p.penalty-1)
+	p.retryAt = d.now + timing.ComputeBackoff(minBackoff, transcriptInterval, p.penalty-1)
 	d.timer.ArmBy(p.retryAt)
 }
 
@@ -234,7 +224,7 @@ func (d *downloader) hasTimedOut(sent *request, readUntil time.Duration) bool {
 	if sent.isAccepted {
 		timeout = computeTransferTimeout(sent.size)
 	}
-	return max(d.lastDeliveredSentAt-sent.sentAt, d.computeIdleTime(sent, readUntil)) >= d.extendTimeout(timeout)
+	return max(d.lastDeliveredSentAt-sent.sentAt, d.computeIdleTime(sent, readUntil), (readUntil-sent.sentAt)/maxTimeoutStretch) >= d.extendTimeout(timeout)
 }
 
 func (d *downloader) computeIdleTime(sent *request, readUntil time.Duration) time.Duration {
@@ -264,18 +254,18 @@ func (d *downloader) checkWaitingSources() {
 			d.releaseRequest(p.request, 1)
 			d.startBackoff(p, timeoutPenalty)
 		default:
-			d.timer.ArmBy(d.computeNextTick(checkInterval))
+			d.timer.ArmBy(d.computeNextTick())
 		}
 	}
 	d.hedgeOldestRequest(readUntil)
 }
 
 // hedgeOldestRequest lets an idle member ask other sources for the dealings of one request. Their reply overtakes the other
-// requests, which then time out. No key waits for a remainder.
+// requests, which then time out.
 func (d *downloader) hedgeOldestRequest(readUntil time.Duration) {
 	for _, p := range d.waiting {
-		if p.step == sourceRequested && !p.request.isReleased && p.request.form != FormRemainder {
-			if d.computeIdleTime(p.request, readUntil) >= d.extendTimeout(hedgeDelay)+d.congestion.getExtraTime(d.now)/2 {
+		if p.step == sourceRequested && !p.request.isReleased {
+			if d.computeIdleTime(p.request, readUntil) >= d.extendTimeout(hedgeDelay)+d.getExtraTime()/2 {
 				d.releaseRequest(p.request, 1)
 			}
 			return
@@ -309,11 +299,12 @@ func (d *downloader) requestByDealer() {
 		}
 	}
 	for d.window.hasRoom() {
-		p := d.candidates.takeBest(d.window.getMedianLatency())
+		p := d.candidates.takeBest()
 		if p == nil {
 			return
 		}
-		if dealers := d.selectDealers(p, min(max(2*p.lastSize, firstBatchSize), d.window.size/minRequestCount)); dealers != nil {
+		size := min(max(2*p.lastSize, firstBatchSize), max(d.window.size/minRequestCount, d.DealingSize+d.PartSize))
+		if dealers := d.selectDealers(p, size); dealers != nil {
 			d.startRequest(p, &request{dealers: dealers, form: d.selectForm(dealers[0])})
 		}
 	}
@@ -358,7 +349,7 @@ func (d *downloader) startRequest(p *peer, next *request) {
 	d.waiting = append(d.waiting, p)
 	d.window.usedSize += next.size
 	d.addAttempts(next, attempts{activeCount: 1})
-	d.timer.ArmBy(d.computeNextTick(checkInterval))
+	d.timer.ArmBy(d.computeNextTick())
 	if next.hashes != nil {
 		fetch := &wire.FetchRequest{Id: next.id}
 		for _, hash := range next.hashes {
@@ -402,6 +393,6 @@ func (d *downloader) describe() string {
 	return fmt.Sprintf("%d whole, %d offered (%d held as parts), %d requested from %d sources (%d silent), %d sources paused; "+
 		"window %d of %d kB, queue %d ms, latency %d ms, timeout %d ms, duplicates %d kB",
 		d.heldCount, d.obtainableCount, d.partCount, requestedCount, requestCount, unansweredCount, len(d.waiting)-requestCount,
-		d.window.usedSize/1000, d.window.size/1000, d.window.getQueueDelay().Milliseconds(), d.window.getMedianLatency().Milliseconds(),
+		d.window.usedSize/1000, d.window.size/1000, d.window.getQueueDelay().Milliseconds(), d.candidates.getMedianLatency().Milliseconds(),
 		d.extendTimeout(responseTimeout).Milliseconds(), d.duplicateSize/1000)
 }

@@ -6,9 +6,9 @@
 //
 // Invariants:
 //   - A dealing that a connected honest peer holds is requested until it arrives, if it is its dealer's first or named by WantHashes.
-//   - A dealing is requested from one peer at a time, until requests time out. One budget bounds the duplicates.
+//   - A dealing is requested from one peer at a time, until that request is late. One budget bounds the duplicates.
 //   - A peer has at most one request and one upload in flight, and is served at a bounded rate.
-//   - An event costs no work for each member, unless it concerns that many dealings or frees a failed request.
+//   - An event costs no work for each member, unless it concerns that many dealings or starts or frees a request.
 package dissemination
 
 import (
@@ -33,10 +33,8 @@ const (
 
 	// firstRequestID separates these requests from the other fetches of a ceremony.
 	firstRequestID = 1 << 63
-	// minGreetingInterval limits the answers to one peer's greetings.
-	minGreetingInterval = time.Second
-	// minSampleInterval keeps a flood of statuses from deciding the measured delay.
-	minSampleInterval = time.Second
+	// minUnaskedInterval limits the greetings of one peer that are answered, and the samples that it contributes unasked.
+	minUnaskedInterval = time.Second
 )
 
 // Form says which bytes of a dealing are transferred. The values are those of SignedMessage.body_form.
@@ -114,14 +112,13 @@ func New(config Config) *Exchange {
 	return &Exchange{table: table, advertiser: advertiser{peerTable: table}, uploader: uploader{peerTable: table, window: newWindow(table.DealingSize)}, downloader: newDownloader(table)}
 }
 
-// SetTime sets the monotonic time, and the delay that this machine adds to a message.
-func (e *Exchange) SetTime(now, localLatency time.Duration) {
+// SetTime sets the monotonic time.
+func (e *Exchange) SetTime(now time.Duration) {
 	if len(e.downloader.waiting) > 0 && e.downloader.timer.IsDue(now-idleQueueDelay) {
 		e.table.stall = interval{e.table.now, now}
 	}
 	e.table.now = now
 	e.downloader.admittedCount = 0
-	e.table.localLatency = localLatency
 }
 
 // SetConnection reports that the connection to another member opened or was replaced, or that it closed.
@@ -252,7 +249,7 @@ func (e *Exchange) measureDelays(p *peer, status *wire.DealingStatus) {
 	if !p.hasUnreportedDelay || (!isAnswer && table.now < p.nextSampleAt) {
 		return
 	}
-	p.nextSampleAt = table.now + minSampleInterval
+	p.nextSampleAt = table.now + minUnaskedInterval
 	addSample := func(w *window, delay time.Duration) {
 		delay = min(delay, maxDelaySample)
 		w.queueDelays.add(delay)

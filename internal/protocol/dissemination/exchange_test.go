@@ -70,7 +70,7 @@ func listRange(first, last int) (members []int) {
 }
 
 func (f *fixture) runEvent(event func()) {
-	f.SetTime(f.now, 0)
+	f.SetTime(f.now)
 	event()
 	output := f.Advance(!f.isInactive)
 	f.transfers = append(f.transfers, output.Transfers...)
@@ -194,10 +194,10 @@ func (f *fixture) announceAll(dealerCount int) {
 	}
 }
 
-// receiveSteadily waits while a new dealing arrives in each checkInterval, so this member is not idle.
+// receiveSteadily waits while a new dealing arrives in each tickInterval, so this member is not idle.
 func (f *fixture) receiveSteadily(duration time.Duration) {
 	for end := f.now + duration; f.now < end; {
-		f.wait(checkInterval)
+		f.wait(tickInterval)
 		f.runEvent(func() {
 			f.AddDealing(pullMemberCount - f.table.heldCount)
 			f.HandleBatch(pullMemberCount, Batch{DealingCount: 1})
@@ -214,11 +214,12 @@ func (f *fixture) congestDownlink() {
 
 func TestDealingIsRequestedFromOneHolderUntilThatFails(t *testing.T) {
 	for name, fail := range map[string]func(*fixture, sentRequest){
-		"idle": func(f *fixture, _ sentRequest) { f.wait(hedgeDelay + checkInterval) },
+		"idle":    func(f *fixture, _ sentRequest) { f.wait(hedgeDelay + tickInterval) },
+		"trickle": func(f *fixture, _ sentRequest) { f.receiveSteadily((maxTimeoutStretch - 2) * responseTimeout) },
 		"overtaken": func(f *fixture, _ sentRequest) {
 			f.receiveOffer(4, 10)
 			f.deliver(f.takeRequests(4)[0])
-			f.receiveSteadily(checkInterval)
+			f.receiveSteadily(tickInterval)
 		},
 		"disconnect": func(f *fixture, sent sentRequest) { f.runEvent(func() { f.SetConnection(sent.source, false) }) },
 		"refusal": func(f *fixture, sent sentRequest) {
@@ -246,7 +247,7 @@ func TestClaimOfSilentSourceLapsesAndItsRetriesBackOff(t *testing.T) {
 	if f.CountSources(9) != 1 || f.CountSources(8) != 0 || f.CountObtainable() != 1 {
 		t.Fatalf("%d dealings are obtainable, expected only that of dealer 9", f.CountObtainable())
 	}
-	f.wait(responseTimeout + checkInterval)
+	f.wait(responseTimeout + tickInterval)
 	if f.CountSources(9) != 0 || f.CountObtainable() != 0 {
 		t.Fatalf("%d dealings are obtainable after the timeout, expected 0", f.CountObtainable())
 	}
@@ -303,9 +304,9 @@ func TestIdleMemberHedgesOneRequestInEachCheck(t *testing.T) {
 	f.takeRequests(2, 3)
 	f.wait(hedgeDelay - time.Millisecond)
 	f.takeRequests()
-	f.wait(checkInterval)
+	f.wait(tickInterval)
 	f.takeRequests(4)
-	f.wait(checkInterval)
+	f.wait(tickInterval)
 	f.takeRequests(5)
 }
 
@@ -333,7 +334,7 @@ func TestOwnStallIsNeitherCongestionNorTimeout(t *testing.T) {
 	if f.downloader.window.isCongested() || f.table.getExtraTime() > 0 {
 		t.Errorf("statuses that waited in the sockets gave the state %q, expected no queue", f.DescribeDownload())
 	}
-	f.wait(checkInterval)
+	f.wait(tickInterval)
 	f.takeRequests(3)
 }
 
@@ -348,9 +349,9 @@ func TestDuplicatesLengthenTimeouts(t *testing.T) {
 	f.receiveOffer(3, 9)
 	f.wait(4*hedgeDelay - time.Millisecond)
 	f.takeRequests(2)
-	f.wait(checkInterval)
+	f.wait(tickInterval)
 	f.takeRequests(3)
-	f.wait(4*(responseTimeout-hedgeDelay) - checkInterval)
+	f.wait(4*(responseTimeout-hedgeDelay) - tickInterval)
 	if count := f.CountSources(9); count != 2 {
 		t.Errorf("%d sources count just before the first timeout, expected 2", count)
 	}
@@ -388,7 +389,7 @@ func TestPushIsAwaitedUnlessItsDealerIsDisconnectedOrHasGivenUp(t *testing.T) {
 	f.receiveOffer(8, 8)
 	f.deliver(f.takeRequests(2)[0])
 
-	f.wait(pushTimeout - time.Millisecond)
+	f.wait(hedgeDelay - time.Millisecond)
 	f.takeRequests()
 	f.wait(time.Millisecond)
 	if dealers := f.takeRequests(2)[0].dealers; !slices.Equal(dealers, []int{9}) {
@@ -473,7 +474,7 @@ func TestOffersReachEachPeerThatLacksSomethingAndThenStop(t *testing.T) {
 	f := newFixture(t, pullMemberCount)
 	f.hold(9)
 	f.receiveOffer(2, 9)
-	f.wait(offerInterval)
+	f.wait(tickInterval)
 	if f.statusCount != offerFanout {
 		t.Errorf("the first interval has %d offers, expected %d", f.statusCount, offerFanout)
 	}

@@ -9,9 +9,6 @@ import (
 )
 
 const (
-	// A member waits pushTimeout for a push that another member has already received, and longer while pushes arrive through
-	// full queues.
-	pushTimeout = 100 * time.Millisecond
 	// The budget for duplicates is baseDuplicateSize, and the new bytes divided by duplicateDivisor.
 	baseDuplicateSize, duplicateDivisor = 128 << 10, 8
 )
@@ -225,7 +222,7 @@ func (t *missingTable) awaitPush(dealer int) {
 	if p := t.peers[dealer]; p.isConnected && (t.isPushCommittee() || t.isLegacy(p)) {
 		t.dealings[dealer].push = pushAwaited
 		t.updateExclusion(dealer)
-		t.pushTimer.ArmBy(t.now + pushTimeout + t.localLatency)
+		t.pushTimer.ArmBy(t.now + hedgeDelay)
 	}
 }
 
@@ -234,10 +231,11 @@ func (t *missingTable) stopAwaitingPush(dealer int) {
 	t.updateExclusion(dealer)
 }
 
+// expirePushes waits while pushes arrive through full queues.
 func (t *missingTable) expirePushes() {
 	t.pushTimer.Stop()
-	if t.now < t.lastPushAt+t.congestion.getExtraTime(t.now)+time.Duration(t.countSpentBudgets())*responseTimeout {
-		t.pushTimer.ArmBy(t.computeNextTick(pushTimeout))
+	if t.now < t.lastPushAt+t.getExtraTime()+time.Duration(t.countSpentBudgets())*responseTimeout {
+		t.pushTimer.ArmBy(t.computeNextTick())
 		return
 	}
 	for dealer := range t.excluded.iterateDifference(t.held) {

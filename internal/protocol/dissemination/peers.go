@@ -9,8 +9,8 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/wire"
 )
 
-// maxReportAge keeps a queue delay that no longer describes the link from being reported.
-const maxReportAge = time.Second
+// tickInterval is the time between two rounds of offers, and between two checks of what is in flight.
+const tickInterval = 40 * time.Millisecond
 
 // peer is the state of one connection.
 type peer struct {
@@ -42,9 +42,9 @@ func (p *peer) holds(dealer int) bool { return p.held != nil && p.held.contains(
 // frames of the current event.
 type peerTable struct {
 	Config
-	now, localLatency time.Duration
-	held              dealerSet
-	heldCount         int
+	now       time.Duration
+	held      dealerSet
+	heldCount int
 	// totalServedCount is the number of dealings sent to all peers.
 	totalServedCount int
 	// peers is indexed by position. A new connection has a new peer.
@@ -61,14 +61,12 @@ type peerTable struct {
 	addressed []*peer
 }
 
-// getExtraTime returns what this machine and full queues add to each timeout.
-func (t *peerTable) getExtraTime() time.Duration {
-	return t.localLatency + t.congestion.getExtraTime(t.now)
-}
+// getExtraTime returns how much longer than usual a frame may take.
+func (t *peerTable) getExtraTime() time.Duration { return t.congestion.getExtraTime(t.now) }
 
 // computeNextTick returns when a periodic step repeats. A shortage stretches a transfer, so fixed intervals would multiply its steps.
-func (t *peerTable) computeNextTick(interval time.Duration) time.Duration {
-	return t.now + interval + t.getExtraTime()/4
+func (t *peerTable) computeNextTick() time.Duration {
+	return t.now + tickInterval + t.getExtraTime()/4
 }
 
 // isLegacy reports whether a peer may run a release that has no DealingStatus.
@@ -111,7 +109,7 @@ func (t *peerTable) takeOutput() Output {
 		status.SentAt = uint64(t.now.Microseconds())
 		status.ServedCount = uint32(t.totalServedCount)
 		status.HasPendingPush = p.hasPendingPush
-		if p.hasUnreportedDelay && t.now-p.delay.updatedAt < maxReportAge {
+		if p.hasUnreportedDelay && t.now-p.delay.updatedAt < responseTimeout {
 			status.QueueDelay = proto.Uint32(uint32(min(p.unreportedDelay.Microseconds(), math.MaxUint32)))
 		}
 		p.hasUnreportedDelay = false

@@ -11,10 +11,8 @@ const (
 	// A source's claims stop counting at maxCrediblePenalty: after one timeout, or three refusals in a row.
 	refusalPenalty, timeoutPenalty, maxCrediblePenalty = 1, 3, 3
 
-	// A rank is an expected latency, and the lowest goes first. explorationRank puts an untried source behind the usual ones,
-	// and penaltyRank one that has failed behind those.
-	explorationRank = 100 * time.Millisecond
-	penaltyRank     = time.Second
+	// A rank is an expected latency, and the lowest goes first. explorationRank puts an untried source behind the usual ones.
+	explorationRank = 200 * time.Millisecond
 	// loadRank is added for each whole transcript that a source has served.
 	loadRank = 20 * time.Millisecond
 	// The time since a source's last status counts divided by silenceDivisor, because the source may have stopped.
@@ -75,6 +73,12 @@ type request struct {
 type candidateList struct {
 	*missingTable
 	sources []*peer
+	// latencies holds those of the last deliveries.
+	latencies sampleRing
+}
+
+func (l *candidateList) getMedianLatency() time.Duration {
+	return l.latencies.getRanked(sampleCount / 2)
 }
 
 // add takes a source that may have become able to take a request.
@@ -94,7 +98,8 @@ func (l *candidateList) remove(p *peer) {
 
 // takeBest returns nil if no source has anything to request. It ranks them anew, because a stored rank would favour the sources
 // that have stopped: theirs would date from before this member's latencies rose.
-func (l *candidateList) takeBest(medianLatency time.Duration) (best *peer) {
+func (l *candidateList) takeBest() (best *peer) {
+	medianLatency := l.getMedianLatency()
 	var bestRank time.Duration
 	l.sources = slices.DeleteFunc(l.sources, func(p *peer) bool {
 		switch rank := l.computeRank(p, medianLatency); {
@@ -115,15 +120,11 @@ func (l *candidateList) takeBest(medianLatency time.Duration) (best *peer) {
 // computeRank prefers the sources that answered fastest, so the load moves to near members with spare capacity, on warm connections.
 func (l *candidateList) computeRank(p *peer, medianLatency time.Duration) time.Duration {
 	memberCount := time.Duration(len(l.PeerOrder))
-	rank := time.Duration(p.penalty)*penaltyRank + time.Duration(p.reportedLoad)*loadRank/memberCount
+	rank := time.Duration(p.penalty)*responseTimeout + time.Duration(p.reportedLoad)*loadRank/memberCount
 	rank += (l.now - p.delay.updatedAt) / silenceDivisor
 	if p.lastSize > 0 {
 		return rank + p.lastLatency
 	}
-	if !p.holds(p.member) || l.excluded.contains(p.member) {
-		// Dealers go first, because a new dealing has no other holder.
-		rank += explorationRank
-	}
 	// The secret order keeps all members from choosing the same source.
-	return rank + 2*medianLatency + explorationRank + explorationRank*time.Duration(l.orderIndexes[p.member])/memberCount
+	return rank + 2*medianLatency + explorationRank + explorationRank/2*time.Duration(l.orderIndexes[p.member])/memberCount
 }

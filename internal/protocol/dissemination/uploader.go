@@ -96,7 +96,6 @@ func (u *uploader) handleAcknowledgement(p *peer) {
 	p.owesAcknowledgement = false
 	if sent := p.sentUpload; sent != nil {
 		p.acknowledgedSize += u.getSize(sent)
-		u.window.latencies.add(u.now - sent.startedAt)
 		u.window.adjust(u.getSize(sent), u.now-sent.startedAt)
 		u.removeSent(p)
 	}
@@ -139,7 +138,7 @@ func (u *uploader) refuseUpload(refused *upload) {
 }
 
 func (u *uploader) getRefusalTime() time.Duration {
-	return u.queued[0].startedAt + maxUploadWait + u.localLatency
+	return u.queued[0].startedAt + maxUploadWait
 }
 
 // expireUploads treats an upload without an acknowledgement as complete, so that silent peers cannot hold an idle link's window.
@@ -156,7 +155,7 @@ func (u *uploader) expireUploads() {
 }
 
 func (u *uploader) computeDeadline(sent *upload) time.Duration {
-	return sent.startedAt + computeTransferTimeout(u.getSize(sent)) + 2*u.window.getMedianLatency() + u.getExtraTime()
+	return sent.startedAt + computeTransferTimeout(u.getSize(sent)) + u.getExtraTime()
 }
 
 // startUpload sends a status before the dealings. It is a sample of the delay, and shows the peer that this member is running.

@@ -13,11 +13,8 @@ const (
 	idleQueueDelay = 10 * time.Millisecond
 	// initialWindowSize is the burst before anything is measured: 40 ms at 25 Mbit/s.
 	initialWindowSize = 128 << 10
-	minWindowSize     = 16 << 10
-	// minControlLatency limits the gain of the control loop if the peers are near.
-	minControlLatency = 100 * time.Millisecond
-	// maxGrowthLatency bounds the queue even if peers report false delays.
-	maxGrowthLatency = 2 * time.Second
+	// typicalLatency is that of a transfer. It sets the gain of the control loop.
+	typicalLatency = 150 * time.Millisecond
 
 	// responseTimeout exceeds the longest round trip together with maxUploadWait.
 	responseTimeout = 500 * time.Millisecond
@@ -62,11 +59,11 @@ func (r *sampleRing) getRanked(rank int) time.Duration {
 // at the other end. So the estimate is a low quantile of the samples from several peers.
 type window struct {
 	size, usedSize, minSize int
-	queueDelays, latencies  sampleRing
+	queueDelays             sampleRing
 }
 
 func newWindow(dealingSize int) window {
-	minSize := max(minWindowSize, 2*dealingSize)
+	minSize := 2 * dealingSize
 	return window{size: max(initialWindowSize, minSize), minSize: minSize}
 }
 
@@ -77,25 +74,18 @@ func (w *window) getQueueDelay() time.Duration { return w.queueDelays.getRanked(
 // isCongested reports whether this direction of the link limits the transfers.
 func (w *window) isCongested() bool { return w.getQueueDelay() > idleQueueDelay }
 
-func (w *window) getMedianLatency() time.Duration { return w.latencies.getRanked(sampleCount / 2) }
-
 // adjust resizes the window after a transfer of size bytes, before those are released. A window's worth of transfers changes
 // the queue by about its distance from the target, and at most halves the window.
 func (w *window) adjust(size int, latency time.Duration) {
 	queueDelay := w.getQueueDelay()
 	change := size
 	if queueDelay > idleQueueDelay {
-		scale := min(max(w.getMedianLatency(), minControlLatency), longRoundTrip)
-		change = int(int64(size) * int64(max(w.computeTarget()-queueDelay, -scale/2)) / int64(scale))
+		change = int(int64(size) * int64(max(targetQueueDelay-queueDelay, -typicalLatency/2)) / int64(typicalLatency))
 	}
-	if change < 0 || (2*w.usedSize >= w.size && latency < maxGrowthLatency) {
+	// A late transfer bounds the queue even if peers report false delays.
+	if change < 0 || (2*w.usedSize >= w.size && latency < computeTransferTimeout(size)) {
 		w.resize(change)
 	}
-}
-
-// computeTarget lets a smaller window keep a longer queue, so that members behind one link converge to equal shares.
-func (w *window) computeTarget() time.Duration {
-	return targetQueueDelay/2 + targetQueueDelay*initialWindowSize/time.Duration(initialWindowSize+w.size)
 }
 
 func (w *window) resize(change int) { w.size = max(w.size+change, w.minSize) }

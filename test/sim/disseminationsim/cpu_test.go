@@ -3,7 +3,6 @@ package disseminationsim
 import (
 	"time"
 
-	"github.com/tuvara-chain/tuvara/internal/timing"
 	"github.com/tuvara-chain/tuvara/test/sim"
 )
 
@@ -28,7 +27,6 @@ type cpuState struct {
 	isComputing bool
 	// checkCount is the number of dealings that the worker has yet to check.
 	checkCount int
-	lag        timing.LagMeter
 }
 
 // queueEvent runs event once the member's earlier events have had their CPU time.

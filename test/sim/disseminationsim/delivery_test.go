@@ -25,6 +25,8 @@ func TestEveryDealingReachesEveryLiveMemberAboutOnce(t *testing.T) {
 		"refusing":       {useRegions, thinUplinks, refusingSources},
 		"slow":           {useRegions, thinUplinks, slowSources},
 		"betraying":      {useRegions, thinUplinks, betrayingSources},
+		"trickling":      {useRegions, thinUplinks, tricklingSources},
+		"steal_stop":     {useRegions, limitLinks(4, 8, 5, 5), virtualCores, stealTime, stopThird(300 * time.Millisecond)},
 		"idle_delays":    {useRegions, thinLinks, reportFalseDelays(0)},
 		"long_delays":    {useRegions, thinLinks, reportFalseDelays(time.Second)},
 		"unacknowledged": {useRegions, thinUplinks, greedyPeers(false)},

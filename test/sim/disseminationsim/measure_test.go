@@ -48,6 +48,7 @@ var measuredRows = []struct {
 	{"512_attack_refusing", 512, []scenario{useRegions, thinUplinks, refusingSources}},
 	{"512_attack_slow", 512, []scenario{useRegions, thinUplinks, slowSources}},
 	{"512_attack_betraying", 512, []scenario{useRegions, thinUplinks, betrayingSources}},
+	{"512_attack_trickling", 512, []scenario{useRegions, thinUplinks, tricklingSources}},
 	{"512_attack_idle_delays", 512, []scenario{useRegions, thinLinks, reportFalseDelays(0)}},
 	{"512_attack_long_delays", 512, []scenario{useRegions, thinLinks, reportFalseDelays(time.Second)}},
 	{"512_attack_greedy", 512, []scenario{useRegions, thinUplinks, greedyPeers(true)}},

@@ -86,10 +86,7 @@ func (m *member) runEvent(event func()) {
 		return
 	}
 	now := m.Elapsed() + time.Duration(m.position)*time.Hour
-	if m.wakeAt.IsDue(now) {
-		m.lag.AddSample(now, now-m.wakeAt.GetTime())
-	}
-	m.exchange.SetTime(now, m.lag.GetSustained())
+	m.exchange.SetTime(now)
 	event()
 	output := m.exchange.Advance(true)
 	for _, small := range output.Frames {

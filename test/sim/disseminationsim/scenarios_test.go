@@ -115,7 +115,30 @@ func betrayingSources(s *simulation) {
 	})(s)
 }
 
-// falseDelays makes every link look idle, or every link congested.
+// tricklingSources answer no request and report long delays. They send each member one missing dealing in each interval, so
+// that it is never idle for a whole timeout.
+func tricklingSources(s *simulation) {
+	const interval = 450 * time.Millisecond
+	var sender *member
+	attackWith(func(m *member, recipient int, outgoing frame) {
+		sender = m
+		if outgoing.status != nil {
+			outgoing.status.SentAt = 0
+			m.write(recipient, outgoing)
+		}
+	})(s)
+	for at := startTime; at < startTime+timeLimit; at += interval {
+		s.After(at, func() {
+			for _, m := range s.listLive() {
+				if index := slices.IndexFunc(s.members, func(dealer *member) bool { return dealer.isLive() && !m.held[dealer.position] }); index >= 0 {
+					sender.write(m.position, frame{dealers: []int{index + 1}})
+				}
+			}
+		})
+	}
+}
+
+// reportFalseDelays makes every link look idle, or every link congested.
 func reportFalseDelays(delay time.Duration) scenario {
 	return attackWith(func(m *member, recipient int, outgoing frame) {
 		if status := outgoing.status; status != nil {
