@@ -68,12 +68,9 @@ func (p *publisher) deal() {
 	}
 }
 
-func (p *publisher) isStartNear() bool {
-	return p.guard.isStarted() || p.announcement.CeremonyStart.Sub(p.clock.Wall) <= dealingPreparationTime
-}
-
 func (p *publisher) isPreparationDue() bool {
-	return p.isStartNear() && p.dealers.isCandidate(p.self) && !p.guard.hasSigned(KindDealing) && !p.guard.isExpired()
+	isStartNear := p.guard.isStarted() || p.announcement.CeremonyStart.Sub(p.clock.Wall) <= dealingPreparationTime
+	return isStartNear && p.dealers.isCandidate(p.self) && !p.guard.hasSigned(KindDealing) && !p.guard.isExpired()
 }
 
 func (p *publisher) isAskedToDeal() bool {

@@ -29,9 +29,9 @@ type residency struct {
 
 func (m *Message) isReleased() bool { return m.bodyKey != "" && m.Body == nil }
 
-// EstimateMissingBodySize returns the bytes of the dealings that this member still expects, from shortly before the start until the outcome.
+// EstimateMissingBodySize returns the bytes of the dealings that this member still expects, from the start until the outcome.
 func (c *Ceremony) EstimateMissingBodySize() int {
-	if !c.isParticipant() || c.Certificate() != nil || !c.publisher.isStartNear() || c.guard.isExpired() {
+	if !c.isParticipant() || c.Certificate() != nil || !c.guard.isStarted() || c.guard.isExpired() {
 		return 0
 	}
 	missingCount := c.CountPrimaryDealers() - len(c.transcript.byGroup[messageGroup{kind: KindDealing}])

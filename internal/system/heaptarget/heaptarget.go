@@ -18,9 +18,7 @@ import (
 const (
 	defaultGCPercent = 100
 	// minHeadroom is the live heap up to which the garbage collector keeps its default pace.
-	minHeadroom = 16 << 20
-	// minReservedHeadroom applies during a reservation. A small heap would otherwise be collected once per ten handshakes.
-	minReservedHeadroom = 10 << 20
+	minHeadroom = 12 << 20
 )
 
 var (
@@ -58,14 +56,12 @@ func computeGCPercent(liveBytes, scannedBytes, reservedBytes uint64) int {
 		return defaultGCPercent
 	}
 	headroom := min(max(scannedBytes/2, minHeadroom), liveBytes)
-	if reservedBytes > 0 {
-		headroom = max(headroom, minReservedHeadroom)
-	}
 	return int(max(100*(headroom+reservedBytes)/liveBytes, 1))
 }
 
-// Reservation is memory without pointers that its owner expects to allocate soon, and to keep. The zero value has no bytes.
-// It is not safe for concurrent use.
+// Reservation is memory without pointers that its owner is about to allocate, and to keep. One that begins during the
+// handshakes would scatter their survivors over pages that no dealing can then use. The zero value has no bytes. It is not
+// safe for concurrent use.
 type Reservation struct{ size int64 }
 
 // SetSize replaces the reservation's size in bytes. The owner lowers it as it allocates, and to 0 in the end.
