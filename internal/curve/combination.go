@@ -1,12 +1,14 @@
 package curve
 
 import (
+	"cmp"
 	cryptorand "crypto/rand"
 	"math"
 	"math/bits"
 	"math/rand/v2"
 	"slices"
-	"sync"
+	"sync/atomic"
+	"weak"
 
 	bls "github.com/consensys/gnark-crypto/ecc/bls12-381"
 	"github.com/consensys/gnark-crypto/ecc/bls12-381/fr"
@@ -22,12 +24,16 @@ const (
 	maxBucketSize = 12 << 20
 )
 
-// bucketPool holds *[]Polynomial. The batches of a ceremony follow each other, and would otherwise leave their buckets as garbage.
-var bucketPool = sync.Pool{New: func() any { return new([]Polynomial) }}
+// spareBuckets lets a batch reuse those of the previous one, unless a collection has freed them. A sync.Pool would keep one set
+// per processor alive, at the peak of a ceremony's memory.
+var spareBuckets atomic.Pointer[weak.Pointer[[]Polynomial]]
 
 // takeBuckets returns count zero polynomials with length coefficients.
 func takeBuckets(count, length int) []Polynomial {
-	buckets, _ := bucketPool.Get().(*[]Polynomial)
+	buckets := new([]Polynomial)
+	if spare := spareBuckets.Swap(nil); spare != nil {
+		buckets = cmp.Or(spare.Value(), buckets)
+	}
 	if len(*buckets) > 0 && (*buckets)[0].length != length {
 		*buckets = nil
 	}
@@ -147,6 +153,7 @@ func (c *Combination) ComputeSums() (weighted []bls.G1Affine, plain *Polynomial)
 	}
 	buckets := c.buckets
 	c.buckets = nil
-	bucketPool.Put(&buckets)
+	spare := weak.Make(&buckets)
+	spareBuckets.Store(&spare)
 	return sum.ListPoints(), plain
 }
