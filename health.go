@@ -199,6 +199,7 @@ func (n *Node) evaluateHealth() evaluation {
 	collector.addConnectivity()
 	collector.addDisagreements()
 	facts.Beacons = n.beacon.ListStatuses()
+	facts.MissingHandovers = n.attestations.ListMissingHandovers()
 	n.health.members.PublishReport(collector.views, facts.Plan)
 	conditions, pending := n.health.tracker.EvaluateFacts(facts)
 	return evaluation{facts, conditions, pending}

@@ -37,6 +37,7 @@ const (
 	ConditionBeaconStalled            ConditionCode = "beacon_stalled"
 	ConditionThresholdAtRisk          ConditionCode = "threshold_at_risk"
 	ConditionRoundsMissing            ConditionCode = "rounds_missing"
+	ConditionHandoverMissing          ConditionCode = "handover_missing"
 )
 
 // Severity grades a health condition.

@@ -187,6 +187,13 @@ groups:
           summary: The node cannot obtain rounds of a past epoch.
           action: Run tuvara status, and contact the operators of that epoch's members.
 
+      - alert: TuvaraHandoverMissing
+        expr: tuvara_health_condition{code="handover_missing"} == 1
+        labels: {severity: warning}
+        annotations:
+          summary: Light clients cannot follow the chain to an epoch.
+          action: Run tuvara status, and contact the operators of the previous epoch's members.
+
       # These rules need the scrape result or a history.
       - alert: TuvaraNodeDown
         expr: up{job="tuvara"} == 0

@@ -31,6 +31,9 @@ func TestDevnetHandsOverWithUnevenWeightsAndFFaulty(t *testing.T) {
 						t.Errorf("result is %+v, expected %d members with shares, and rounds", epoch, validatorCount)
 					}
 				}
+				if !report.Epochs[1].HandoverVerified {
+					t.Errorf("result is %+v, expected a handover", report.Epochs[1])
+				}
 				if count := report.Epochs[1].QualifiedCount; (count == validatorCount) != (dealers == chain.DealersAll) {
 					t.Errorf("the epoch without a fault has %d dealers of %d members", count, validatorCount)
 				}

@@ -1,14 +1,15 @@
 package main
 
 const (
-	runnerDirectory    = "internal/service/ceremonyrunner/"
-	ceremonyDirectory  = "internal/protocol/ceremony/"
-	beaconDirectory    = "internal/protocol/beacon/"
-	lifecycleDirectory = "internal/protocol/lifecycle/"
-	planFile           = "internal/protocol/handover/plan.go"
-	epochFile          = "internal/protocol/handover/epoch.go"
-	standbyDirectory   = "internal/protocol/standby/"
-	detectorFile       = standbyDirectory + "detector.go"
+	runnerDirectory      = "internal/service/ceremonyrunner/"
+	ceremonyDirectory    = "internal/protocol/ceremony/"
+	beaconDirectory      = "internal/protocol/beacon/"
+	attestationDirectory = "internal/protocol/attestation/"
+	lifecycleDirectory   = "internal/protocol/lifecycle/"
+	planFile             = "internal/protocol/handover/plan.go"
+	epochFile            = "internal/protocol/handover/epoch.go"
+	standbyDirectory     = "internal/protocol/standby/"
+	detectorFile         = standbyDirectory + "detector.go"
 )
 
 var bugs = []bug{
@@ -121,6 +122,12 @@ var bugs = []bug{
 	{"beacon/signs_at_the_successors_start", beaconDirectory + "last_round.go", ".Add(-time.Nanosecond)", ".Add(0 * time.Nanosecond)", "beaconservice.TestRoundsStopAtTheNextEpochAndArePruned"},
 	{"beacon/signs_for_non_members", beaconDirectory + "machine.go", "case e.isMemberRoute(from):", "case from.IsMesh:", "beaconsim.TestRandomChainPacedScenarios"},
 	{"beacon/signs_in_standby", "internal/service/beaconservice/epochs.go", "snapshot.IsStandby", "false", "beaconservice.TestStandbyMemberSignsNothing"},
+	{"attestation/signs_before_start", attestationDirectory + "epoch.go", "!e.IsCancelled && e.HasStartedItself(s.now) && (", "!e.IsCancelled && (", "attestationsim.TestRandomScenarios"},
+	{"attestation/signs_before_adoption", attestationDirectory + "epoch.go", " && (e.IsChainPaced() || e.IsAdopted)", "", "attestationsim.TestRandomScenarios"},
+	{"attestation/stops_at_unadopted_epoch", attestationDirectory + "epoch.go", "s.getsHandover(e) || s.archive", "true || s.archive", "attestationsim.TestRandomScenarios"},
+	{"attestation/signs_before_sync", attestationDirectory + "collection.go", " && !p.isUnsynced", "", "attestationsim.TestRandomScenarios"},
+	{"attestation/accepts_unverified_message", attestationDirectory + "jobs.go", "keys.Verify(message, c.Signature)", "keys.Verify(message, c.Signature) || true", "attestationsim.TestRandomScenarios"},
+	{"attestation/drops_old_mesh", attestationDirectory + "epoch.go", "e.hold = holdAhead", "e.hold = holdNone", "attestationsim.TestLargeCommitteeHandsOverWithoutADial"},
 	{"beacon/accepts_unverified_aggregate", "internal/protocol/threshold/aggregation.go", " && a.Keys.Verify(a.Subject, signature)", "", "beaconservice.TestInvalidSignaturesAreIgnored"},
 	{"beacon/serves_early", beaconDirectory + "ticker.go", "marks.accepted = marks.due", "marks.accepted = marks.due + 1", "beaconservice.TestPartialsFromClocksAheadAreKeptButNotServedEarly"},
 	{"beacon/pushes_nothing", beaconDirectory + "peers.go", "link.IsTree && !isCatchingUp", "false && !isCatchingUp", "beaconsim.TestHealthyRoundNeedsNoRequest"},

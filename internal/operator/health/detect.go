@@ -302,6 +302,15 @@ func detectMissingRounds(f *Facts) (found finding) {
 	return found
 }
 
+func detectMissingHandover(f *Facts) finding {
+	for _, missing := range f.MissingHandovers {
+		if missing.Duration >= stallDelay {
+			return finding{epoch: &missing.Epoch, message: fmt.Sprintf("epoch %d has not signed the handover to epoch %d", missing.PreviousEpoch, missing.Epoch)}
+		}
+	}
+	return finding{}
+}
+
 // describeSigners returns a clause about the members that this one reaches, or "" on a non-member.
 func describeSigners(epoch *api.Epoch) string {
 	if epoch == nil || epoch.ShareIndex == 0 {

@@ -15,6 +15,7 @@ import (
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/committee"
 	"github.com/tuvara-chain/tuvara/internal/protocol/addressvote"
+	"github.com/tuvara-chain/tuvara/internal/protocol/attestation"
 	"github.com/tuvara-chain/tuvara/internal/protocol/beacon"
 	"github.com/tuvara-chain/tuvara/internal/protocol/handover"
 	"github.com/tuvara-chain/tuvara/internal/timing"
@@ -74,6 +75,8 @@ type Facts struct {
 	Signers         *committee.Set
 	// Beacons describe the epochs whose rounds are kept, in ascending order.
 	Beacons []beacon.Status
+	// MissingHandovers are due on this node, in ascending order.
+	MissingHandovers []attestation.MissingHandover
 }
 
 // Load is the verification work of the next ceremony, or of a typical one.

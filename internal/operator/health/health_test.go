@@ -17,6 +17,7 @@ import (
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/committee"
+	"github.com/tuvara-chain/tuvara/internal/protocol/attestation"
 	"github.com/tuvara-chain/tuvara/internal/protocol/beacon"
 	"github.com/tuvara-chain/tuvara/internal/protocol/handover"
 	"github.com/tuvara-chain/tuvara/internal/require"
@@ -183,6 +184,14 @@ func TestMissingReleasedRoundStallsARecentEpochOnly(t *testing.T) {
 		}
 		expectCodesAfter(t, tracker, facts, delay, expected)
 	}
+}
+
+func TestHandoverIsMissingOnlyAfterItsFirstAttempts(t *testing.T) {
+	tracker, facts := NewTracker(slog.New(slog.DiscardHandler)), newHealthyFacts()
+	facts.MissingHandovers = []attestation.MissingHandover{{PreviousEpoch: 1, Epoch: 2, Duration: 14 * time.Second}}
+	expectCodesAfter(t, tracker, facts, time.Hour)
+	facts.MissingHandovers[0].Duration = 15 * time.Second
+	expectCodesAfter(t, tracker, facts, 30*time.Second, api.ConditionHandoverMissing)
 }
 
 func TestFailedEpochCountsUntilItIsCancelledOrALaterOneIsActive(t *testing.T) {

@@ -176,6 +176,11 @@ var rules = []rule{
 		},
 		action: "No peer has these rounds. Ask the operators of that epoch's members to run their nodes, which then sign them.",
 	},
+	{
+		code: api.ConditionHandoverMissing, severity: api.SeverityWarning, delay: 30 * time.Second, detect: detectMissingHandover,
+		causes: []api.ConditionCode{api.ConditionDiskStalled, api.ConditionNetworkMismatch, api.ConditionNoGossipPeers, api.ConditionAnnouncementMismatch},
+		action: "Light clients cannot follow the chain. Ask the operators of the previous epoch's members to run their nodes and chain nodes, which then sign it.",
+	},
 }
 
 // ListCodes returns the code of every condition.

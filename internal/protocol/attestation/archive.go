@@ -24,10 +24,15 @@ func (a *archive) containsKey(key Key) bool {
 	return isFound
 }
 
+func (a *archive) isProven(epoch uint64) bool {
+	_, isProven := a.provenKeys[epoch]
+	return isProven
+}
+
 func (a *archive) addAttestation(added Attestation) {
 	index, _ := slices.BinarySearchFunc(a.keys, added.Key, Key.Compare)
 	a.keys = slices.Insert(a.keys, index, added.Key)
-	if _, isProven := a.provenKeys[added.Epoch]; added.Kind == KindHandover && !isProven {
+	if added.Kind == KindHandover && !a.isProven(added.Epoch) {
 		a.provenKeys[added.Epoch] = added.ToHandover().GroupKey
 	}
 }

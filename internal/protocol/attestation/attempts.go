@@ -61,7 +61,7 @@ func (s *sender) selectCollectors(p *pending, count int) (collectors []int) {
 			continue
 		}
 		collectors = append(collectors, position)
-		if rank < count && !e.HasMesh {
+		if rank < count && !e.HasMesh && e.hold == holdNone {
 			s.output.Dials = append(s.output.Dials, id)
 		}
 	}

@@ -104,19 +104,13 @@ type succession struct {
 	// epochs ascend by start.
 	epochs []*epochState
 	now    time.Time
-	// provenKeys holds the epochs to which this node has verified a handover. It shows a node that was away that they have
-	// governed, also after their rounds were pruned.
-	provenKeys map[uint64]chain.Point
-}
-
-func (s succession) isProven(e *epochState) bool {
-	_, isProven := s.provenKeys[e.Number]
-	return isProven
+	// archive shows a node that was away which epochs have governed, also if it lacks their rounds or announcements.
+	archive *archive
 }
 
 // hasGoverned does not count an epoch that has started only because a later one has.
 func (s succession) hasGoverned(e *epochState) bool {
-	return !e.IsCancelled && (e.HasStartedItself(s.now) || s.isProven(e))
+	return !e.IsCancelled && (e.HasStartedItself(s.now) || s.archive.isProven(e.Number))
 }
 
 func (e *epochState) hasHandovers() bool {
@@ -137,7 +131,7 @@ func (s succession) listPredecessors(index int) (predecessors []*epochState) {
 			continue
 		}
 		predecessors = append(predecessors, e)
-		if s.getsHandover(e) || s.isProven(e) || !e.hasHandovers() {
+		if s.getsHandover(e) || s.archive.isProven(e.Number) || !e.hasHandovers() {
 			break
 		}
 	}
@@ -150,14 +144,19 @@ func (s succession) listPredecessors(index int) (predecessors []*epochState) {
 	return predecessors
 }
 
-// listDueHandovers omits an epoch with a lower number than its predecessor's, which clients would take for a replay.
+// listDueHandovers omits the epochs whose numbers contradict their order. Clients take a lower number for a replay, and a higher one
+// that precedes a started epoch never becomes active.
 func (s succession) listDueHandovers() (claims []Claim) {
 	for index, next := range s.epochs {
-		if !s.getsHandover(next) {
+		isOvertaken := slices.ContainsFunc(s.epochs[index:], func(e *epochState) bool { return e.Number < next.Number && s.hasGoverned(e) })
+		if !s.getsHandover(next) || isOvertaken {
 			continue
 		}
+		// A held handover from a later, proven epoch shows that this node's plan has a gap.
+		held := s.archive.listKeys(newRange(KindHandover, next.Number, next.Number))
 		for _, previous := range s.listPredecessors(index) {
-			if previous.Number < next.Number {
+			hasGap := slices.ContainsFunc(held, func(key Key) bool { return key.Index > previous.Number && s.archive.isProven(key.Index) })
+			if previous.Number < next.Number && !hasGap {
 				claims = append(claims, newHandoverClaim(previous.Number, next.Epoch))
 			}
 		}

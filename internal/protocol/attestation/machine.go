@@ -161,6 +161,7 @@ type Machine struct {
 	synchronizer       synchronizer
 	cpu                rateLimiter
 	jobTurn            int
+	nextStartAt        timing.Deadline
 }
 
 // NewMachine returns a Machine without epochs and records.
@@ -217,8 +218,15 @@ func (m *Machine) SetEpochs(now timing.Instant, epochs []Epoch) Output {
 
 // updateHandovers makes the pending handovers equal to the due ones that this node lacks.
 func (m *Machine) updateHandovers() {
-	due := succession{m.epochs, m.now.Wall, m.archive.provenKeys}.listDueHandovers()
+	due := succession{m.epochs, m.now.Wall, &m.archive}.listDueHandovers()
 	m.pending.entries = slices.DeleteFunc(m.pending.entries, func(p *pending) bool { return p.Kind == KindHandover && !slices.Contains(due, p.Claim) })
+	// The plan does not change at the start of an epoch that a chain-paced one has already superseded.
+	m.nextStartAt.Stop()
+	for _, e := range m.epochs {
+		if delay := e.Start.Sub(m.now.Wall); delay > 0 && !e.IsChainPaced() {
+			m.nextStartAt.ArmBy(m.now.Monotonic + min(delay, time.Hour))
+		}
+	}
 	for _, claim := range due {
 		if !m.archive.containsKey(claim.Key) && m.pending.findPending(claim.Key) == nil {
 			m.pending.openClaim(claim, m.findEpoch(claim.Index), m.now.Monotonic)
@@ -374,7 +382,10 @@ func (m *Machine) HandleMeshDisconnected(peer chain.ValidatorID) { delete(m.mesh
 // HandleTimer does the work that is due. An early call is harmless.
 func (m *Machine) HandleTimer(now timing.Instant) Output {
 	m.now = now
-	m.output.WakeAt = timing.Deadline{}
+	if m.nextStartAt.IsDue(now.Monotonic) {
+		m.updateHandovers()
+	}
+	m.output.WakeAt = m.nextStartAt
 	m.sender.advanceRetries(m.pending.entries)
 	m.synchronizer.advance(func(route Route) bool {
 		return len(m.candidates[queueCurrent].bySender[route.Peer])+len(m.candidates[queueHistory].bySender[route.Peer]) > 0
@@ -430,7 +441,7 @@ type MissingHandover struct {
 // ListMissingHandovers omits the epochs that have another handover.
 func (m *Machine) ListMissingHandovers(now timing.Instant) (missing []MissingHandover) {
 	for _, p := range m.pending.listEntries(newRange(KindHandover, 0, math.MaxUint64)) {
-		if _, isProven := m.archive.provenKeys[p.Epoch]; !isProven {
+		if !m.archive.isProven(p.Epoch) {
 			missing = append(missing, MissingHandover{p.Index, p.Epoch, now.Monotonic - p.openedAt})
 		}
 	}

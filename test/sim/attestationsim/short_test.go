@@ -1,0 +1,8 @@
+//go:build !e2e
+
+package attestationsim
+
+const (
+	seedCount      = 20
+	checksCoverage = false
+)
