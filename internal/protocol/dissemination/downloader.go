@@ -131,7 +131,7 @@ func (d *downloader) handleReply(p *peer, batch Batch) {
 	case p.step == sourceRequested:
 		// If all sources are busy, fewer requests get the same bytes.
 		d.window.resize(-d.DealingSize / 2)
-		d.startBackoff(p, refusalPenalty)
+		d.startBackoff(p, p.penalty+1)
 	}
 }
 
@@ -195,8 +195,9 @@ func (d *downloader) addAttempts(sent *request, change attempts) {
 	d.hashes.addAttempts(sent.hashes, change)
 }
 
+// startBackoff at most doubles the pause of a source that keeps failing, so that outlasts the failure by at most its duration.
 func (d *downloader) startBackoff(p *peer, penalty int) {
-	d.setPenalty(p, p.penalty+penalty)
+	d.setPenalty(p, penalty)
 	p.step = sourceBackingOff
 	p.lastSize = 0
 	p.retryAt = d.now + timing.ComputeBackoff(minBackoff, transcriptInterval, p.penalty-1)
@@ -252,7 +253,7 @@ func (d *downloader) checkWaitingSources() {
 			d.resumeSource(p)
 		case d.hasTimedOut(p.request, readUntil):
 			d.releaseRequest(p.request, 1)
-			d.startBackoff(p, timeoutPenalty)
+			d.startBackoff(p, max(p.penalty+1, maxCrediblePenalty))
 		default:
 			d.timer.ArmBy(d.computeNextTick())
 		}
@@ -276,6 +277,9 @@ func (d *downloader) hedgeOldestRequest(readUntil time.Duration) {
 func (d *downloader) advance(isActive bool) {
 	if d.pushTimer.IsDue(d.now) {
 		d.expirePushes()
+	}
+	if d.pauseEnd.IsDue(d.now) {
+		d.resumeRemainders()
 	}
 	if d.timer.IsDue(d.now) {
 		d.checkWaitingSources()
@@ -371,6 +375,7 @@ func (d *downloader) addDeadlines(wake *timing.Deadline) {
 	if len(d.waiting) > 0 {
 		wake.Merge(d.timer)
 	}
+	wake.Merge(d.pauseEnd)
 	if d.heldCount < len(d.PeerOrder) {
 		wake.Merge(d.pushTimer)
 	}

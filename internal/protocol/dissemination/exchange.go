@@ -154,18 +154,10 @@ func (e *Exchange) AddPart(dealer int) {
 
 // DeferRemainder reports that this member can reach its key with its part of dealer's dealing. The remainder then takes neither
 // its link nor its CPU from the votes.
-func (e *Exchange) DeferRemainder(dealer int) {
-	e.downloader.dealings[dealer].isRemainderDeferred = true
-	e.downloader.updateExclusion(dealer)
-}
+func (e *Exchange) DeferRemainder(dealer int) { e.downloader.deferRemainder(dealer) }
 
 // ResumeRemainders reports that the votes have ended.
-func (e *Exchange) ResumeRemainders() {
-	if !e.downloader.isCertified {
-		e.downloader.isCertified = true
-		e.downloader.setPhase(e.downloader.phase)
-	}
-}
+func (e *Exchange) ResumeRemainders() { e.downloader.resumeRemainders() }
 
 // StopOffers reports that the dealings are agreed. A peer that lacks one then knows its holders from their votes, or from the
 // greeting of a new connection.

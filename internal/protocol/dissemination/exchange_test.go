@@ -252,7 +252,7 @@ func TestClaimOfSilentSourceLapsesAndItsRetriesBackOff(t *testing.T) {
 		t.Fatalf("%d dealings are obtainable after the timeout, expected 0", f.CountObtainable())
 	}
 	f.wait(time.Minute)
-	f.deliver(f.takeRequests(2, 2, 2, 2)[3])
+	f.deliver(f.takeRequests(2, 2, 2, 2, 2, 2, 2)[6])
 	if f.GetProgressTime() != f.now {
 		t.Errorf("the progress time is %v after a late reply, expected %v", f.GetProgressTime(), f.now)
 	}
@@ -587,26 +587,39 @@ func TestOnlyLaggingMemberOnFullLinkFetchesPartsAndThenRemainders(t *testing.T) 
 	}
 }
 
-func TestOnlyDeferredRemaindersWaitForTheVotes(t *testing.T) {
-	f := newFixture(t, pullMemberCount, func(config *Config) { config.AcceptsParts = true })
-	f.runEvent(func() {
-		f.AddPart(9)
-		f.AddPart(10)
-		f.DeferRemainder(9)
-	})
-	f.receiveOffer(2, 9, 10)
-	requireRemainder := func(dealer int) {
-		sent := f.takeRequests(2)[0]
-		if sent.form != FormRemainder || !slices.Equal(sent.dealers, []int{dealer}) {
-			t.Fatalf("the request is %v, expected the remainder of dealer %d", sent, dealer)
-		}
-		f.deliver(sent)
+func TestDeferredRemaindersWaitForTheVotesButNotForEver(t *testing.T) {
+	for name, resume := range map[string]func(*fixture){
+		"certificate": func(f *fixture) { f.runEvent(f.ResumeRemainders) },
+		"stall":       func(f *fixture) { f.wait(time.Millisecond) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, pullMemberCount, func(config *Config) { config.AcceptsParts = true })
+			requireRemainder := func(dealer int) {
+				sent := f.takeRequests(2)[0]
+				if sent.form != FormRemainder || !slices.Equal(sent.dealers, []int{dealer}) {
+					t.Fatalf("the request is %v, expected the remainder of dealer %d", sent, dealer)
+				}
+				f.deliver(sent)
+			}
+			f.runEvent(func() {
+				f.AddPart(9)
+				f.AddPart(10)
+				f.DeferRemainder(9)
+			})
+			f.receiveOffer(2, 9, 10)
+			requireRemainder(10)
+			f.wait(maxRemainderPause - time.Millisecond)
+			// Neither a late dealing nor a further value may renew the pause.
+			f.runEvent(func() {
+				f.AddDealing(3)
+				f.HandleBatch(3, Batch{DealingCount: 1})
+				f.DeferRemainder(9)
+			})
+			f.takeRequests()
+			resume(f)
+			requireRemainder(9)
+		})
 	}
-	requireRemainder(10)
-	f.wait(time.Hour)
-	f.takeRequests()
-	f.runEvent(f.ResumeRemainders)
-	requireRemainder(9)
 }
 
 func TestUnaskedPartDoesNotTurnMemberToParts(t *testing.T) {

@@ -9,6 +9,9 @@ import (
 )
 
 const (
+	// maxRemainderPause exceeds the time from the last part to the certificate. The pause must end without one too, because a
+	// member that the quorum needs may reach a whole dealing only through this one.
+	maxRemainderPause = 5 * time.Second
 	// The budget for duplicates is baseDuplicateSize, and the new bytes divided by duplicateDivisor.
 	baseDuplicateSize, duplicateDivisor = 128 << 10, 8
 )
@@ -35,9 +38,8 @@ const (
 
 // missingDealing is the state of the download of one dealer's first dealing.
 type missingDealing struct {
-	push    pushState
-	hasPart bool
-	// isRemainderDeferred lapses with isCertified.
+	push                pushState
+	hasPart             bool
 	isRemainderDeferred bool
 	// claimCount is the number of credible peers that claim to hold it.
 	claimCount int
@@ -65,8 +67,10 @@ type missingTable struct {
 
 	phase downloadPhase
 	// partCount is the number of dealings with hasPart.
-	partCount   int
-	isCertified bool
+	partCount int
+	// pauseEnd is armed while the deferred remainders wait.
+	pauseEnd      timing.Deadline
+	hasPauseEnded bool
 
 	pushTimer  timing.Deadline
 	lastPushAt time.Duration
@@ -88,7 +92,7 @@ func (*missingTable) canRequest(current attempts) bool {
 
 func (t *missingTable) updateExclusion(dealer int) {
 	dealing := &t.dealings[dealer]
-	isDeferred := dealing.push == pushAwaited || (dealing.hasPart && (t.phase == fetchingParts || (dealing.isRemainderDeferred && !t.isCertified)))
+	isDeferred := dealing.push == pushAwaited || (dealing.hasPart && (t.phase == fetchingParts || (dealing.isRemainderDeferred && t.pauseEnd.IsArmed())))
 	switch {
 	case t.held.contains(dealer) || isDeferred || !t.canRequest(dealing.attempts):
 		t.excluded.add(dealer)
@@ -122,6 +126,22 @@ func (t *missingTable) addPart(dealer int) {
 		t.partCount++
 		t.dealings[dealer].lateCount = 0
 		t.updateExclusion(dealer)
+	}
+}
+
+func (t *missingTable) deferRemainder(dealer int) {
+	if !t.hasPauseEnded && !t.dealings[dealer].isRemainderDeferred {
+		t.dealings[dealer].isRemainderDeferred = true
+		t.pauseEnd = timing.NewDeadline(t.now + maxRemainderPause)
+		t.updateExclusion(dealer)
+	}
+}
+
+func (t *missingTable) resumeRemainders() {
+	t.hasPauseEnded = true
+	if t.pauseEnd.IsArmed() {
+		t.pauseEnd.Stop()
+		t.updateExclusions()
 	}
 }
 
@@ -165,6 +185,10 @@ func (t *missingTable) selectDealers(p *peer, size int) []int {
 
 func (t *missingTable) setPhase(phase downloadPhase) {
 	t.phase = phase
+	t.updateExclusions()
+}
+
+func (t *missingTable) updateExclusions() {
 	for _, dealer := range t.PeerOrder {
 		t.updateExclusion(dealer)
 	}

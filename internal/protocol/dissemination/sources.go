@@ -9,7 +9,7 @@ import (
 
 const (
 	// A source's claims stop counting at maxCrediblePenalty: after one timeout, or three refusals in a row.
-	refusalPenalty, timeoutPenalty, maxCrediblePenalty = 1, 3, 3
+	maxCrediblePenalty = 3
 
 	// A rank is an expected latency, and the lowest goes first. explorationRank puts an untried source behind the usual ones.
 	explorationRank = 200 * time.Millisecond
