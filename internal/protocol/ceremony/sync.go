@@ -55,6 +55,7 @@ func (c *Ceremony) newSyncer() *transcriptsync.Syncer {
 			return c.admission.lacksAuthor(syncGroups[subgroup.Group], subgroup.Round, author)
 		},
 		NeedsMorePeers: c.needsMorePeers,
+		IsCatchingUp:   func() bool { return c.guard.isCatchingUp() },
 		NeedsShare:     c.NeedsShare,
 		Send: func(member int, frame *wire.CeremonyFrame) {
 			isPage := frame.GetInventory() != nil && !frame.GetInventory().GetIsSummary()

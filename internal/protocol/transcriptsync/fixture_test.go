@@ -38,8 +38,8 @@ type testMember struct {
 	// isAdmitted may refuse a fetched message.
 	isAdmitted func(chain.Hash) bool
 	// isRelease makes the member ignore the fields that 32be1b4 does not know.
-	isRelease, needsAllPeers bool
-	sent                     []sentFrame
+	isRelease, needsAllPeers, isCatchingUp bool
+	sent                                   []sentFrame
 }
 
 type sentFrame struct {
@@ -89,6 +89,7 @@ func newTestMember(t testing.TB, memberCount int, messages []testMessage) *testM
 			return !m.heldAuthors[key{subgroup: subgroup, author: author}]
 		},
 		NeedsMorePeers: func() bool { return m.needsAllPeers || !m.GetSynced().ExceedsFaultLimit() },
+		IsCatchingUp:   func() bool { return m.isCatchingUp },
 		NeedsShare:     func() bool { return false },
 		Send:           func(member int, frame *wire.CeremonyFrame) { m.sent = append(m.sent, sentFrame{member, frame}) },
 	}

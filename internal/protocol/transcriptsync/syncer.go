@@ -33,6 +33,8 @@ const (
 	// While the member needs more synced peers, each finished pass starts another, or two below passWindow outstanding
 	// requests. So it fetches from the first few peers, and only compares digests with the rest.
 	passWindow = 64
+	// A member that is catching up cannot vote. Each of its passes starts catchUpGrowth others, in a window of a third of the members.
+	catchUpGrowth = 4
 	// minPassInterval limits the passes that a peer can cause by reconnecting or by its requests.
 	minPassInterval = time.Second
 	// backoffDivisor makes the interval of the periodic passes this part of the time since ResetBackoff.
@@ -57,6 +59,8 @@ type Config struct {
 	LacksAuthor func(subgroup Subgroup, author int) bool
 	// NeedsMorePeers reports whether a rule waits for GetSynced to grow.
 	NeedsMorePeers func() bool
+	// IsCatchingUp reports whether that rule keeps this member from voting.
+	IsCatchingUp func() bool
 	// NeedsShare returns the value of InventoryRequest.needs_share.
 	NeedsShare func() bool
 	Send       func(member int, frame *wire.CeremonyFrame)
@@ -376,11 +380,13 @@ func (s *Syncer) startPass(p *peer) {
 func (s *Syncer) finishPass(p *peer) {
 	p.pass = nil
 	s.synced.Add(p.member)
-	if !s.config.NeedsMorePeers() {
-		return
-	}
-	s.passCredit++
-	if s.requestCount < passWindow {
+	switch {
+	case !s.config.NeedsMorePeers():
+	case s.config.IsCatchingUp() && s.requestCount+s.passCredit < len(s.config.PeerOrder)/3:
+		s.passCredit += catchUpGrowth
+	case s.requestCount < passWindow:
+		s.passCredit += 2
+	default:
 		s.passCredit++
 	}
 }

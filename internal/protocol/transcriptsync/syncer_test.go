@@ -12,9 +12,12 @@ import (
 func TestCatchUpFetchesEachMessageOnceAndSyncsWithFewPeers(t *testing.T) {
 	const memberCount = 1000
 	messages := buildMessages(memberCount, 7*(memberCount-1))
-	for needsAllPeers, maxSyncedCount := range map[bool]int{false: memberCount/3 + 2*passWindow, true: memberCount - 1} {
-		m := newTestMember(t, memberCount, nil)
-		m.needsAllPeers = needsAllPeers
+	for _, test := range []struct {
+		needsAllPeers, isCatchingUp bool
+		maxSyncedCount              int
+	}{{false, false, memberCount/3 + 2*passWindow}, {false, true, 2*memberCount/3 + catchUpGrowth}, {true, false, memberCount - 1}} {
+		m, needsAllPeers, maxSyncedCount := newTestMember(t, memberCount, nil), test.needsAllPeers, test.maxSyncedCount
+		m.needsAllPeers, m.isCatchingUp = needsAllPeers, test.isCatchingUp
 		m.Restart()
 		received := m.answerRequests(newTestMember(t, memberCount, messages))
 		synced := m.GetSynced()
@@ -23,6 +26,28 @@ func TestCatchUpFetchesEachMessageOnceAndSyncsWithFewPeers(t *testing.T) {
 		}
 		if received.fetchedCount != len(messages) || received.listedCount > 0 || received.inventoryCount != synced.CountMembers() {
 			t.Errorf("received %+v, expected each of %d messages once, and only one summary per peer", received, len(messages))
+		}
+	}
+}
+
+func TestCatchUpTakesFewRoundTrips(t *testing.T) {
+	const memberCount = 1000
+	for isCatchingUp, expected := range map[bool]int{false: 8, true: 4} {
+		m, source := newTestMember(t, memberCount, nil), newTestMember(t, memberCount, nil)
+		m.isCatchingUp = isCatchingUp
+		m.Restart()
+		m.Advance(Rate{})
+		roundTripCount := 0
+		for ; !m.GetSynced().ExceedsFaultLimit() && len(m.sent) > 0; roundTripCount++ {
+			requests := m.sent
+			m.sent = nil
+			for _, request := range requests {
+				m.deliverInventory(request.member, source.buildInventory(request.frame.GetInventoryRequest()))
+				m.Advance(Rate{})
+			}
+		}
+		if roundTripCount != expected {
+			t.Errorf("syncs with f+1 members took %d round trips, expected %d; isCatchingUp: %t", roundTripCount, expected, isCatchingUp)
 		}
 	}
 }
