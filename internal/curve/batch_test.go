@@ -267,3 +267,35 @@ func BenchmarkPacking(b *testing.B) {
 		}
 	})
 }
+
+// A sender packs a header if its own processor restores it. A dealer chooses the bytes, so if another processor gave other
+// bytes, that receiver would blame the honest sender.
+func TestUnpackingIsTheSameInBothForms(t *testing.T) {
+	const count = 3 * (lanes.Count + 2)
+	valid := encodePoints(generatePoints(count))
+	for triple := range count / 3 {
+		for name, change := range map[string]func(points []byte){
+			"the sum 0": func(points []byte) {
+				for point := range slices.Chunk(points, UncompressedSize) {
+					clear(point[fp.Bytes:])
+				}
+			},
+			"opposite points": func(points []byte) {
+				first, _ := DecodeCurvePoint([UncompressedSize]byte(points))
+				copy(points[UncompressedSize:], first.Neg(&first).Marshal())
+			},
+			"a point off the curve": func(points []byte) { points[UncompressedSize-1] ^= 1 },
+		} {
+			points := slices.Clone(valid)
+			change(points[triple*tripleSize:][:tripleSize])
+			var results [][]byte
+			runInBothForms(t, func(*testing.T) {
+				unpacked, _ := UnpackPoints(nil, PackPoints(points), count)
+				results = append(results, unpacked)
+			})
+			if !slices.Equal(results[0], results[len(results)-1]) {
+				t.Errorf("with %s in triple %d, the two forms give different points", name, triple)
+			}
+		}
+	}
+}

@@ -49,7 +49,7 @@ func UnpackPoints(points, packed []byte, pointCount int) ([]byte, error) {
 	points = slices.Grow(points, pointCount*UncompressedSize)
 	end := len(points) + tripleCount*tripleSize
 	if !unpackTriples(points[len(points):end], packed[:tripleCount*packedTripleSize]) {
-		return nil, errors.New("an element of a packed triple is not below the field modulus")
+		return nil, errors.New("a packed triple has an element that is not below the field modulus, or gives a denominator of 0")
 	}
 	return append(points[:end], packed[tripleCount*packedTripleSize:]...), nil
 }
@@ -61,15 +61,17 @@ type encodedElements = [lanes.Count]*[fp.Bytes]byte
 type unpacker[C fp.Element | lanes.Vector] struct {
 	width              int
 	subtract, multiply func(result, x, y *C)
-	invert             func(result, x *C)
-	decode             func(result *C, encoded *encodedElements) bool
-	encode             func(x *C, encoded *encodedElements)
+	// invert fails if an element is 0.
+	invert func(result, x *C) bool
+	decode func(result *C, encoded *encodedElements) bool
+	encode func(x *C, encoded *encodedElements)
 
 	two, four, minusFour C
 }
 
 var elementUnpacker = &unpacker[fp.Element]{
-	width: 1, subtract: g1Field.Subtract, multiply: g1Field.Multiply, invert: g1Field.Invert,
+	width: 1, subtract: g1Field.Subtract, multiply: g1Field.Multiply,
+	invert: func(result, x *fp.Element) bool { return !result.Inverse(x).IsZero() },
 	decode: func(result *fp.Element, encoded *encodedElements) bool {
 		return result.SetBytesCanonical(encoded[0][:]) == nil
 	},
@@ -80,9 +82,10 @@ var elementUnpacker = &unpacker[fp.Element]{
 var getLaneUnpacker = sync.OnceValue(func() *unpacker[lanes.Vector] {
 	return &unpacker[lanes.Vector]{
 		width: lanes.Count, subtract: lanes.Subtract, multiply: lanes.Multiply, decode: (*lanes.Vector).Decode, encode: (*lanes.Vector).Encode,
-		invert: func(result, x *lanes.Vector) {
+		invert: func(result, x *lanes.Vector) bool {
 			elements := x.GetElements()
 			result.SetElements(fp.BatchInvert(elements[:]))
+			return !slices.Contains(elements[:], fp.Element{})
 		},
 		two: broadcastElement(elementUnpacker.two), four: broadcastElement(elementUnpacker.four), minusFour: broadcastElement(elementUnpacker.minusFour),
 	}
@@ -91,7 +94,8 @@ var getLaneUnpacker = sync.OnceValue(func() *unpacker[lanes.Vector] {
 // tripleState holds width triples. quotient is a numerator until divideAll.
 type tripleState[C any] struct{ sum, squareDifference, quotient, denominator C }
 
-// unpackTriples fills points, and reports whether all elements are canonical. One denominator of 0 spoils all points.
+// unpackTriples fills points, and reports whether all elements are canonical and no denominator is 0. That would spoil other
+// triples, which ones depending on width, and a sender must know what every receiver unpacks.
 //
 // Let a, b and c be the squares of y1, y2 and y3, which the curve's equation gives, s the sum, and u = s^2 + c - a - b.
 // Squaring s - y3 = y1 + y2 twice gives y3 = (u^2 + 4 s^2 c - 4ab) / 4su. With v = s - y3, y1 = (v^2 + a - b) / 2v.
@@ -131,7 +135,9 @@ func (f *unpacker[C]) unpackTriples(points, packed []byte) bool {
 		f.subtract(&next.quotient, &next.quotient, term)
 		f.multiply(&next.denominator, &next.sum, u)
 	}
-	f.divideAll(states, &f.four, temporaries)
+	if !f.divideAll(states, &f.four, temporaries) {
+		return false
+	}
 	for position := range states {
 		next := &states[position]
 		f.encode(&next.quotient, selectElements(points, position, 2*UncompressedSize+fp.Bytes))
@@ -139,7 +145,9 @@ func (f *unpacker[C]) unpackTriples(points, packed []byte) bool {
 		f.multiply(term, &next.denominator, &next.denominator)
 		f.subtract(&next.quotient, term, &next.squareDifference)
 	}
-	f.divideAll(states, &f.two, temporaries)
+	if !f.divideAll(states, &f.two, temporaries) {
+		return false
+	}
 	for position := range states {
 		next := &states[position]
 		f.encode(&next.quotient, selectElements(points, position, fp.Bytes))
@@ -152,21 +160,24 @@ func (f *unpacker[C]) unpackTriples(points, packed []byte) bool {
 	return true
 }
 
-// divideAll divides each quotient by its denominator and by divisor, with one inversion.
-func (f *unpacker[C]) divideAll(states []tripleState[C], divisor *C, temporaries *[5]C) {
+// divideAll divides each quotient by its denominator and by divisor, with one inversion. It fails if a denominator is 0.
+func (f *unpacker[C]) divideAll(states []tripleState[C], divisor *C, temporaries *[5]C) bool {
+	if len(states) == 0 {
+		return true
+	}
 	product, inverse := &temporaries[0], &temporaries[1]
-	for index := range states {
-		if next := &states[index]; index == 0 {
-			*product = next.denominator
-		} else {
-			f.multiply(&next.quotient, &next.quotient, product)
-			f.multiply(product, product, &next.denominator)
-		}
+	*product = states[0].denominator
+	for index := 1; index < len(states); index++ {
+		f.multiply(&states[index].quotient, &states[index].quotient, product)
+		f.multiply(product, product, &states[index].denominator)
 	}
 	f.multiply(product, product, divisor)
-	f.invert(inverse, product)
+	if !f.invert(inverse, product) {
+		return false
+	}
 	for index := len(states) - 1; index >= 0; index-- {
 		f.multiply(&states[index].quotient, &states[index].quotient, inverse)
 		f.multiply(inverse, inverse, &states[index].denominator)
 	}
+	return true
 }
