@@ -367,7 +367,9 @@ func (c *Ceremony) adoptCertificate(certificate *chain.Certificate) bool {
 	if !isNew {
 		return false
 	}
-	c.signatures = signatureChecker{}
+	if c.outcome.success == nil {
+		c.signatures = signatureChecker{}
+	}
 	for _, signature := range certificate.Signatures {
 		signer := c.parameters.getHolder(signature.ShareIndex)
 		if template.Kind == KindAbort && signer == c.parameters.self {

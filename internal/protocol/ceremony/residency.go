@@ -64,6 +64,7 @@ func CanOmitBodies(results []Record) bool {
 
 // ReleaseBodies requires CanReleaseBodies. It keeps the bodies that an earlier release has stored inside their messages.
 func (c *Ceremony) ReleaseBodies() {
+	c.signatures = signatureChecker{}
 	for _, message := range c.transcript.byKey {
 		if message.bodyKey != "" {
 			c.residency.release(message)

@@ -7,8 +7,9 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/protocol/signature"
 )
 
-// signatureChecker holds the tables of the members' keys while the ceremony runs. A member signs about seven messages, and
-// the tables are computed as members connect, which is normally before ceremony_start.
+// signatureChecker holds the tables of the members' keys until the ceremony fails or releases its bodies: a slow member has
+// the certificate before most other messages. A member signs about seven, and the tables are computed as members connect, which
+// is normally before ceremony_start.
 type signatureChecker struct {
 	keys map[chain.ValidatorID]*signature.Key
 }
