@@ -6,9 +6,8 @@ import (
 	"slices"
 	"strings"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/tuvara-chain/tuvara/api"
+	"github.com/tuvara-chain/tuvara/internal/system/diskio"
 )
 
 // environmentChecks are the doctor's checks that also report a pass. Each grades the first of its conditions that holds.
@@ -124,9 +123,9 @@ func checkKeyFile(path string) api.Check {
 
 // ExamineDisk returns the space that an unprivileged process can use in directory, and the result of checkDatabase.
 func ExamineDisk(directory string, checkDatabase func() error) *Disk {
-	var stats unix.Statfs_t
-	if err := unix.Statfs(directory, &stats); err != nil {
-		return &Disk{Err: fmt.Errorf("statfs %q: %w", directory, err)}
+	freeBytes, err := diskio.ReadFreeBytes(directory)
+	if err != nil {
+		return &Disk{Err: err}
 	}
-	return &Disk{FreeBytes: stats.Bavail * getFragmentSize(&stats), Err: checkDatabase()}
+	return &Disk{FreeBytes: freeBytes, Err: checkDatabase()}
 }

@@ -28,6 +28,8 @@ const (
 
 	backupTimeout      = time.Minute
 	backupPollInterval = 50 * time.Millisecond
+	// backupReserveBytes stay free after each copied file, because a node stops at its first failed write.
+	backupReserveBytes = 64 << 20
 )
 
 // AnswerBackupRequest copies the database if [Backup] has asked for that. The caller polls it every few seconds.
@@ -56,20 +58,34 @@ func (s *Store) copyDatabase(path string) error {
 	if current == nil {
 		return errors.New("the last commit has failed")
 	}
+	size := current.metas.getUsedSize()
+	return writeCopy(path, io.NewSectionReader(s.file, 0, size), size)
+}
+
+// writeCopy creates the file path with the content of source, which has about size bytes.
+func writeCopy(path string, source io.Reader, size int64) error {
+	freeBytes, err := diskio.ReadFreeBytes(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	if freeBytes < uint64(size)+backupReserveBytes {
+		return fmt.Errorf("%s needs %d bytes and a reserve of %d MiB, but its file system has %d MiB free: %w",
+			path, size, backupReserveBytes>>20, freeBytes>>20, syscall.ENOSPC)
+	}
 	target, err := diskio.OpenPrivate(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL)
 	if err != nil {
 		return err
 	}
-	_, err = io.Copy(target, io.NewSectionReader(s.file, 0, current.metas.getUsedSize()))
+	_, err = io.Copy(target, source)
 	return errors.Join(err, target.Close())
 }
 
 // Backup durably creates the data directory destination with everything that was synced in source before the call, whether a node
 // runs there or not. It checks the copy as a start does, and writes records to it. destination appears only when it is complete.
 func Backup(ctx context.Context, logger *slog.Logger, source, destination string, records ...Record) (err error) {
-	destination = filepath.Clean(destination)
-	if _, err := os.Lstat(destination); !errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("backup directory %q: %w", destination, cmp.Or(err, fs.ErrExist))
+	resolved, err := resolveDestination(source, destination)
+	if err != nil {
+		return fmt.Errorf("backup directory %q: %w", destination, err)
 	}
 	root, err := os.OpenRoot(source)
 	if err != nil {
@@ -78,9 +94,16 @@ func Backup(ctx context.Context, logger *slog.Logger, source, destination string
 	defer root.Close()
 	database, err := root.Stat(FileName)
 	if err != nil {
-		return fmt.Errorf("data directory %q has no readable database: %w", source, err)
+		return fmt.Errorf("data directory %q has no readable database, expected the directory of `tuvara run`: %w", source, err)
 	}
-	partial, err := os.MkdirTemp(filepath.Dir(destination), filepath.Base(destination)+".partial-")
+	// The node keeps one copy of its database. It locks the data directory, so backups exclude each other on a subdirectory.
+	switch lock, err := diskio.LockDirectory(source + "/" + RoundDirectoryName); {
+	case err == nil:
+		defer diskio.UnlockAndClose(lock) //nolint:errcheck // The descriptor is read-only.
+	case errors.Is(err, diskio.ErrLocked):
+		return fmt.Errorf("another backup of data directory %q is running", source)
+	}
+	partial, err := os.MkdirTemp(filepath.Dir(resolved), filepath.Base(resolved)+".partial-")
 	if err != nil {
 		return fmt.Errorf("backup directory %q: %w", destination, err)
 	}
@@ -95,10 +118,31 @@ func Backup(ctx context.Context, logger *slog.Logger, source, destination string
 	if err := b.finishFiles(database.Sys().(*syscall.Stat_t)); err != nil {
 		return err
 	}
-	if err := os.Rename(partial, destination); err != nil {
+	if err := os.Rename(partial, resolved); err != nil {
 		return err
 	}
-	return diskio.SyncParent(destination)
+	return diskio.SyncParent(resolved)
+}
+
+// resolveDestination allows a path inside source, which is the only writable one in a container.
+func resolveDestination(source, destination string) (string, error) {
+	resolved, err := ResolvePath(destination)
+	if err != nil {
+		return "", err
+	}
+	if _, err := os.Lstat(resolved); !errors.Is(err, fs.ErrNotExist) {
+		return "", cmp.Or(err, fs.ErrExist)
+	}
+	parent, err := os.Stat(filepath.Dir(resolved))
+	if err != nil {
+		return "", err
+	}
+	for _, name := range []string{RoundDirectoryName, TranscriptDirectoryName} {
+		if subdirectory, err := os.Stat(source + "/" + name); err == nil && os.SameFile(parent, subdirectory) {
+			return "", fmt.Errorf("it is in the subdirectory %q, whose entries belong to the node", name)
+		}
+	}
+	return resolved, nil
 }
 
 // backup reads through an os.Root, because root may run it on a directory whose links the node's user controls.
@@ -156,7 +200,7 @@ func (b backup) fetchDatabase(ctx context.Context) error {
 	}
 	err = b.copyFile(backupCopyName, FileName)
 	if errors.Is(err, fs.ErrNotExist) {
-		return errors.New("the node could not copy its database, and has logged the cause; or another backup has taken that copy")
+		return errors.New("the node could not copy its database, and has logged the cause; if its disk is nearly full, stop it for the backup")
 	}
 	return errors.Join(err, ignoreMissing(b.source.Remove(backupCopyName)))
 }
@@ -192,12 +236,11 @@ func (b backup) copyFile(sourceName, targetName string) error {
 		return err
 	}
 	defer source.Close()
-	target, err := diskio.OpenPrivate(filepath.Join(b.directory, targetName), os.O_WRONLY|os.O_CREATE|os.O_EXCL)
+	info, err := source.Stat()
 	if err != nil {
 		return err
 	}
-	_, err = io.Copy(target, source)
-	return errors.Join(err, target.Close())
+	return writeCopy(filepath.Join(b.directory, targetName), source, info.Size())
 }
 
 // amendCopy refuses an earlier format, because Open would upgrade the copy, which then could not serve a rollback.

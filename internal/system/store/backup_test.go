@@ -8,12 +8,14 @@ import (
 	"path/filepath"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tuvara-chain/tuvara/internal/require"
+	"github.com/tuvara-chain/tuvara/internal/system/diskio"
 	"github.com/tuvara-chain/tuvara/internal/system/roundfile"
 )
 
@@ -119,6 +121,13 @@ func TestFailedBackupNamesTheCauseAndLeavesNothing(t *testing.T) {
 			writeDatabaseFile(t, source, []byte(strings.ReplaceAll(string(readDatabaseFile(t, source)), "vvvv", "vvvw")))
 			return t.Context()
 		},
+		"another backup": func(t *testing.T, source, _ string) context.Context {
+			openStore(t, source)
+			lock, err := diskio.LockDirectory(filepath.Join(source, RoundDirectoryName))
+			require.NoError(t, err)
+			t.Cleanup(func() { lock.Close() })
+			return t.Context()
+		},
 		"context canceled": func(t *testing.T, source, _ string) context.Context {
 			openStore(t, source)
 			ctx, cancel := context.WithCancel(t.Context())
@@ -149,5 +158,27 @@ func TestNodeDeletesTheCopyOfAKilledBackup(t *testing.T) {
 	require.NoError(t, store.AnswerBackupRequest())
 	if _, err := os.Stat(copyPath); !errors.Is(err, os.ErrNotExist) {
 		t.Errorf("the copy's status is %v, expected it to be deleted", err)
+	}
+}
+
+func TestBackupResolvesItsDestinationAsTheKernelDoes(t *testing.T) {
+	source, parent, link := t.TempDir(), t.TempDir(), filepath.Join(t.TempDir(), "link")
+	require.NoError(t, errors.Join(openStore(t, source).Close(), os.Mkdir(parent+"/child", 0o700), os.Symlink(parent+"/child", link)))
+	for _, destination := range []string{link + "/../with space", source + "/inside"} {
+		require.NoError(t, Backup(t.Context(), slog.Default(), source, destination))
+		_, err := os.Stat(destination + "/" + FileName)
+		require.NoError(t, err)
+	}
+	destination := filepath.Join(source, TranscriptDirectoryName, "1.transcript")
+	if err := Backup(t.Context(), slog.Default(), source, destination); err == nil || !strings.Contains(err.Error(), "belong to the node") {
+		t.Errorf("the backup to %s has the error %v, expected a refusal", destination, err)
+	}
+}
+
+func TestCopyDoesNotFillTheDisk(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "copy")
+	err := writeCopy(path, strings.NewReader("content"), 1<<62)
+	if _, statError := os.Stat(path); !errors.Is(err, syscall.ENOSPC) || statError == nil {
+		t.Errorf("the errors of the copy and of its status are %v and %v, expected ENOSPC and no file", err, statError)
 	}
 }

@@ -1,6 +1,6 @@
 //go:build !linux
 
-package health
+package diskio
 
 import "golang.org/x/sys/unix"
 
