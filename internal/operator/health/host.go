@@ -58,15 +58,16 @@ func (m *HostMeter) MeasureHost(burnTime time.Duration) Host {
 }
 
 // updateCores counts steal time as lost, and half of other programs' time: a thread of normal priority shares a core equally.
+// A burn is counted when it ends, so one interval's loss can be negative: it corrects the intervals before it.
 func (m *HostMeter) updateCores(current coreTimes) float64 {
 	steal, busy := current.steal-m.previous.steal, current.busy-m.previous.busy
 	if total := steal + busy + current.idle - m.previous.idle; total > 0 {
-		lost := steal + max(0, busy-(current.own-m.previous.own))/2
+		lost := steal + (busy-(current.own-m.previous.own))/2
 		weight := min(1, float64(total)/m.coreCount/float64(cpuAveragingTime))
 		m.lostFraction += weight * (float64(lost)/float64(total) - m.lostFraction)
 		m.previous = current
 	}
-	return m.coreCount * (1 - m.lostFraction)
+	return m.coreCount * (1 - max(0, m.lostFraction))
 }
 
 func readCoreTimes(burnTime time.Duration) coreTimes {

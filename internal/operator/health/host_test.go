@@ -34,6 +34,16 @@ func TestCoresOmitStealTimeAndHalfOfOtherProgramsTime(t *testing.T) {
 	}
 }
 
+func TestOwnBurnThatOutlastsATickIsNoLoss(t *testing.T) {
+	const burn = 20 * time.Second
+	meter := &HostMeter{coreCount: 1}
+	for elapsed := TickInterval; elapsed < time.Hour; elapsed += TickInterval {
+		if cores := meter.updateCores(coreTimes{busy: elapsed, own: elapsed.Truncate(burn)}); cores < 0.85 || cores > 1 {
+			t.Fatalf("after %s the process can have %.2f cores, expected 0.85 to 1", elapsed, cores)
+		}
+	}
+}
+
 func TestThisMachineHasMemoryAndDescriptors(t *testing.T) {
 	host := NewHostMeter().MeasureHost(0)
 	if host.Cores <= 0 || host.DescriptorCount == 0 || host.MemoryBytes < baseMemory || (runtime.GOOS == "linux" && host.MemoryBytes > 1<<50) {

@@ -169,13 +169,23 @@ func (i *identity) publishWith(publish func(timing.Instant, []string) error, add
 }
 
 func (i *identity) checkReachability(peerCount int, addressNumber uint32) {
-	if i.GetHighestRecord() == nil {
+	record := i.GetHighestRecord()
+	if record == nil {
 		i.effects.Reachability = &standby.Result{}
 		return
 	}
-	if i.reachability == nil {
-		i.reachability = i.detector.Prober.StartCheck(i.clock.instant, standby.Request{AddressNumber: addressNumber, IsFullSize: true}, i.DrawPeers(peerCount))
+	if i.reachability != nil {
+		return
 	}
+	isEligible := func(*link) bool { return true }
+	// A peer without the family of the selected IP fails although that address works.
+	if addressNumber > 0 && uint64(addressNumber) <= uint64(len(record.Addresses)) {
+		if endpoint, err := netip.ParseAddrPort(record.Addresses[addressNumber-1]); err == nil {
+			isEligible = func(l *link) bool { return i.hasFamily(l, endpoint.Addr().Is6()) }
+		}
+	}
+	request := standby.Request{AddressNumber: addressNumber, IsFullSize: true}
+	i.reachability = i.detector.Prober.StartCheck(i.clock.instant, request, i.drawPeers(peerCount, isEligible))
 }
 
 // drawPeers prefers peers that this node chose, since malicious validators can hold most inbound links. The first one

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net/netip"
 	"reflect"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -108,6 +109,21 @@ func TestCheckReachabilityCountsOnlyThisProcess(t *testing.T) {
 			askedCount, reachedCount, err := nodes[1].CheckReachability(t.Context(), standby.PeerCount, 0)
 			if err != nil || askedCount != standby.PeerCount || reachedCount != expected {
 				t.Errorf("host %d: %d of %d peers reached the node, error %v, expected %d of %d", host, reachedCount, askedCount, err, expected, standby.PeerCount)
+			}
+		}
+	})
+}
+
+func TestPeersWithoutIPv6DoNotFailAnIPv6Address(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, nodes := startNetwork(t, 5)
+		published := []string{transporttest.DeriveAddress(1), transporttest.DeriveAddress(100), "[2001:db8::1]:7400"}
+		record, err := nodes[1].Publish(t.Context(), published)
+		require.NoError(t, err)
+		for index, expected := range []standby.Result{{AskedCount: 2, ReachedCount: 2}, {AskedCount: 2}, {}} {
+			askedCount, reachedCount, err := nodes[1].CheckReachability(t.Context(), 2, uint32(slices.Index(record.Addresses, published[index])+1))
+			if err != nil || (standby.Result{AskedCount: askedCount, ReachedCount: reachedCount}) != expected {
+				t.Errorf("%s: %d of %d peers reached the node, error %v, expected %+v", published[index], reachedCount, askedCount, err, expected)
 			}
 		}
 	})
