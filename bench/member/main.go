@@ -1,4 +1,4 @@
-// Command member measures one real member's CPU time and peak memory without a burn, in a first epoch and in a handover
+// Command member measures one real member's CPU time and peak memory, by default without a burn, in a first epoch and in a handover
 // that replaces a third. The other members are scripted in this process, so a committee of 1,000 needs two cores. They
 // do not gossip. With -block-interval it also measures how long the first epoch's rounds spend in the member.
 package main
@@ -45,7 +45,7 @@ type options struct {
 	memberCount, silentCount int
 	protocolVersion          uint
 	dealers                  string
-	blockInterval            time.Duration
+	blockInterval, burn      time.Duration
 	commandPrefix            string
 	profileDirectory         string
 	restart                  restartMoment
@@ -75,9 +75,10 @@ func main() {
 	flag.Var(&o.restart, "restart", "kill the member before its 'dealing' or at its first 'vote' of the handover, empty its page cache, and measure from its restart")
 	flag.BoolVar(&o.polls, "poll", false, "request the status, the health and the metrics during the handover, and print the slowest replies")
 	flag.DurationVar(&o.blockInterval, "block-interval", 0, "time between rounds during the handover, or 0 for none")
+	flag.DurationVar(&o.burn, "burn", 0, "the member's burn per dealing")
 	flag.Parse()
 	if flag.NArg() == 0 || o.memberCount < chain.MinCommitteeSize || o.silentCount < 0 || o.silentCount > (o.memberCount-1)/3 {
-		log.Fatal("usage: member [-members N] [-silent 0..(N-1)/3] [-version V] [-dealers threshold] [-block-interval D] [-prefix COMMAND] [-profile DIRECTORY] [-restart dealing|vote] [-poll] TUVARA_EXECUTABLE...")
+		log.Fatal("usage: member [-members N] [-silent 0..(N-1)/3] [-version V] [-dealers threshold] [-block-interval D] [-burn D] [-prefix COMMAND] [-profile DIRECTORY] [-restart dealing|vote] [-poll] TUVARA_EXECUTABLE...")
 	}
 	for _, binary := range flag.Args() {
 		first, handover, err := measureMember(binary, o)
@@ -131,7 +132,7 @@ func measureMember(binary string, o options) (first, handover cost, err error) {
 	}
 	b.processes, err = launcher.New(launcher.Config{
 		Binary: binary, Manifest: b.network, DataDirectory: directory, LogDirectory: directory,
-		ExtraArguments: []string{"--workers", "1"}, ConfirmsTakeover: true, OnExit: cancelWithCause,
+		ExtraArguments: []string{"--workers", "1"}, Burn: o.burn, ConfirmsTakeover: true, OnExit: cancelWithCause,
 	})
 	if err != nil {
 		return first, handover, err
@@ -193,7 +194,7 @@ func (o options) computeLeadTime() time.Duration {
 }
 
 func (o options) computeFirstTimeout() time.Duration {
-	return (baseCeremonyTimeout + time.Duration(o.memberCount)*ceremonyTimeoutPerMember).Truncate(time.Second)
+	return (baseCeremonyTimeout + time.Duration(o.memberCount)*(ceremonyTimeoutPerMember+o.burn)).Truncate(time.Second)
 }
 
 func (b *benchmark) saveProfile(ctx context.Context, name string, duration time.Duration) error {
