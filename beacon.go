@@ -7,6 +7,7 @@ import (
 
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/operator/views"
 	"github.com/tuvara-chain/tuvara/internal/protocol/beacon"
 	"github.com/tuvara-chain/tuvara/internal/protocol/gossip"
 	"github.com/tuvara-chain/tuvara/internal/service/beaconservice"
@@ -29,7 +30,7 @@ func (n *Node) GetLatestRound(ctx context.Context) (api.Round, error) {
 	if err != nil {
 		return api.Round{}, err
 	}
-	return convertRound(round), nil
+	return views.ConvertRound(round), nil
 }
 
 // GetBeaconInfo returns the parameters of an epoch's beacon. It is [api.ErrNotFound] without a success certificate.
@@ -65,13 +66,6 @@ func (n *Node) GetBeaconRound(ctx context.Context, epoch, round uint64) (api.Bea
 	return api.BeaconRound{Round: found.Round, Randomness: found.Signature.Randomness(), Signature: found.Signature}, nil
 }
 
-func convertRound(round beacon.Round) api.Round {
-	return api.Round{
-		Epoch: round.Epoch, Round: round.Round, Time: round.DueAt.UTC(),
-		Randomness: round.Signature.Randomness(), Signature: round.Signature,
-	}
-}
-
 func (n *Node) openBeacon() error {
 	n.beacon = beaconservice.New(beaconservice.Config{
 		Self:           n.ID(),
@@ -84,7 +78,7 @@ func (n *Node) openBeacon() error {
 		NewKeys:        beacon.NewBLSKeys,
 		OnEpochStarted: n.epochs.MarkStarted,
 		OnRound: func(round beacon.Round) {
-			converted := convertRound(round)
+			converted := views.ConvertRound(round)
 			n.events.Publish(api.Event{Kind: api.EventRound, Round: &converted})
 		},
 		RunBackground: n.pacer.RunBackground,

@@ -1,15 +1,13 @@
 package tuvara
 
 import (
-	"cmp"
 	"context"
-	"log/slog"
-	"slices"
 	"time"
 
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/beacon"
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/operator/views"
 	"github.com/tuvara-chain/tuvara/internal/protocol/standby"
 	"github.com/tuvara-chain/tuvara/internal/service/ceremonyrunner"
 	"github.com/tuvara-chain/tuvara/internal/service/epochs"
@@ -41,7 +39,7 @@ func (n *Node) PutCertificate(ctx context.Context, certificate *chain.Certificat
 	if certificate == nil {
 		return api.Errorf(api.ErrInvalid, "certificate is nil")
 	}
-	return n.callWrite(func() error { return n.epochs.PutCertificate(ctx, copyCertificate(certificate)) })
+	return n.callWrite(func() error { return n.epochs.PutCertificate(ctx, views.CopyCertificate(certificate)) })
 }
 
 // callWrite is callService for a write that detects the stop itself, and then reports whether it was stored.
@@ -68,12 +66,24 @@ func (n *Node) GetEpoch(epoch uint64) (api.Epoch, error) {
 	if err != nil {
 		return api.Epoch{}, err
 	}
-	converted := convertView(view)
+	converted := views.ConvertEpoch(view)
 	n.addMemberProblems(&converted, view.Announcement)
 	if view.IsChainPaced() {
 		converted.ReleasedRound = n.beacon.GetReleaseMark(epoch)
 	}
 	return converted, nil
+}
+
+// ListEpochs returns up to limit epochs in descending order of epoch_start, then of number. The limit is from 1 to 1000.
+func (n *Node) ListEpochs(limit int) ([]api.EpochSummary, error) {
+	if limit < 1 || limit > api.MaxListedEpochs {
+		return nil, api.Errorf(api.ErrInvalid, "limit is %d, expected 1 to %d", limit, api.MaxListedEpochs)
+	}
+	records, err := callService(n.lifetime, n, func(context.Context) ([]epochs.Record, error) { return n.epochs.ListRecords(limit) })
+	if err != nil {
+		return nil, err
+	}
+	return n.summaries.ListSummaries(records, n.clock.Now().Wall, n.GetEpoch)
 }
 
 // GetAnnouncement returns the stored announcement of an epoch, with its defaults filled in.
@@ -91,19 +101,7 @@ func (n *Node) GetCertificate(epoch uint64) (*chain.Certificate, error) {
 	if err != nil {
 		return nil, err
 	}
-	return copyCertificate(stored), nil
-}
-
-// copyCertificate sorts the lists as the certificate's encodings do.
-func copyCertificate(original *chain.Certificate) *chain.Certificate {
-	certificate := *original
-	certificate.Commitments = slices.Clone(original.Commitments)
-	certificate.Signatures = slices.SortedFunc(slices.Values(original.Signatures), func(a, b chain.MemberSignature) int {
-		return cmp.Compare(a.ShareIndex, b.ShareIndex)
-	})
-	certificate.Qualified = slices.Sorted(slices.Values(original.Qualified))
-	certificate.Disqualified = slices.Sorted(slices.Values(original.Disqualified))
-	return &certificate
+	return views.CopyCertificate(stored), nil
 }
 
 // GetEvidence returns the proofs of misbehaviour that the node holds for an epoch. It waits like [Node.GetTranscript].
@@ -205,26 +203,9 @@ func (n *Node) handleMemberChange(members epochs.MemberSets) {
 }
 
 func (n *Node) handleEpochChange(view epochs.View) {
-	epoch := convertView(view)
+	epoch := views.ConvertEpoch(view)
 	summary := epoch.Summary()
-	n.summaries.reset()
+	n.summaries.Reset()
 	n.events.Publish(api.Event{Kind: api.EventEpoch, Epoch: &summary})
-	logEpochChange(n.config.Logger, epoch)
-}
-
-func logEpochChange(logger *slog.Logger, epoch api.Epoch) {
-	logger = logger.With("epoch", epoch.Epoch, "state", epoch.State, "phase", epoch.Phase)
-	switch {
-	case epoch.Cancelled:
-		logger.Info("epoch is cancelled")
-	case epoch.State == api.StateRunning:
-		logger.Info("ceremony phase changed", "ceremony_id", epoch.CeremonyID, "reason", epoch.Reason)
-	case epoch.State == api.StateTimedOut:
-		// Every epoch that is announced after its deadline, as after a failover, passes through this state.
-		logger.Info("waiting for the epoch's certificate", "reason", epoch.Reason)
-	case epoch.State == api.StateFailed:
-		logger.Warn("epoch has no key", "reason", epoch.Reason)
-	default:
-		logger.Info("epoch has a key", "group_key", epoch.GroupKey, "share_index", epoch.ShareIndex)
-	}
+	views.LogEpoch(n.config.Logger, epoch)
 }

@@ -1,7 +1,6 @@
 package tuvara
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -9,6 +8,7 @@ import (
 
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/operator/views"
 	"github.com/tuvara-chain/tuvara/internal/service/meshservice"
 	"github.com/tuvara-chain/tuvara/internal/system/transport"
 )
@@ -78,28 +78,5 @@ func (n *Node) openMesh() error {
 
 // GetPeers returns the open connections, sorted by kind and then by ID.
 func (n *Node) GetPeers() []api.Peer {
-	peers := []api.Peer{}
-	for _, connection := range slices.Concat(n.gossip.Peers(), n.mesh.Peers()) {
-		peers = append(peers, convertConnection(connection))
-	}
-	slices.SortFunc(peers, func(a, b api.Peer) int { return cmp.Or(cmp.Compare(a.Kind, b.Kind), a.ID.Compare(b.ID)) })
-	return peers
-}
-
-func convertConnection(connection transport.ConnInfo) api.Peer {
-	peer := api.Peer{
-		ID:              connection.Peer,
-		Kind:            api.PeerKindGossip,
-		Direction:       api.DirectionInbound,
-		Address:         connection.Address,
-		ConnectedAt:     connection.ConnectedAt.UTC(),
-		RTTMilliseconds: float64(connection.RTT) / float64(time.Millisecond),
-	}
-	if connection.Kind != transport.KindGossip {
-		peer.Kind = api.PeerKindMesh
-	}
-	if connection.Outbound {
-		peer.Direction = api.DirectionOutbound
-	}
-	return peer
+	return views.ConvertPeers(slices.Concat(n.gossip.Peers(), n.mesh.Peers()))
 }

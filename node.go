@@ -13,6 +13,7 @@ import (
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/operator/events"
+	"github.com/tuvara-chain/tuvara/internal/operator/views"
 	"github.com/tuvara-chain/tuvara/internal/protocol/gossip"
 	"github.com/tuvara-chain/tuvara/internal/service/attestationservice"
 	"github.com/tuvara-chain/tuvara/internal/service/beaconservice"
@@ -50,8 +51,8 @@ type Node struct {
 	events       events.Broker
 	http         httpEndpoints
 	health       healthMonitor
-	summaries    summaryCache
-	monitored    monitoredViews
+	summaries    views.SummaryCache
+	monitored    views.RecentViews
 
 	expectedMeshPeerCount atomic.Int64
 

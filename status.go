@@ -7,6 +7,7 @@ import (
 
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/internal/operator/health"
+	"github.com/tuvara-chain/tuvara/internal/operator/profiles"
 	"github.com/tuvara-chain/tuvara/internal/protocol/handover"
 )
 
@@ -77,7 +78,7 @@ func (n *Node) GetStatus() api.Status {
 	}
 	if status.Standby {
 		// The validator's record is the other process's.
-		status.Addresses = copyList(n.advertisement.Addresses)
+		status.Addresses = append([]string{}, n.advertisement.Addresses...)
 	} else if second := n.health.secondProcess.Load(); second != nil && facts.Now.Monotonic < second.expiresAt {
 		status.SecondProcessIP = second.ip
 	}
@@ -140,5 +141,14 @@ func (n *Node) findEpoch(number *uint64) *api.Epoch {
 	if number == nil {
 		return nil
 	}
-	return n.monitored.findView(*number, n.GetEpoch)
+	return n.monitored.FindView(*number, n.GetEpoch)
+}
+
+// ListProfiles returns the names that [Node.GetProfile] accepts.
+func (n *Node) ListProfiles() []string { return profiles.ListNames() }
+
+// GetProfile returns one of Go's profiles of the whole process. It does not cover the burn's child processes.
+// An unknown name is [api.ErrNotFound], and a recording during another one of its kind is [api.ErrConflict].
+func (n *Node) GetProfile(ctx context.Context, request api.ProfileRequest) ([]byte, error) {
+	return profiles.GetProfile(ctx, request)
 }

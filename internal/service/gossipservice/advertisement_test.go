@@ -1,4 +1,4 @@
-package tuvara
+package gossipservice
 
 import (
 	"cmp"
@@ -28,7 +28,7 @@ func TestParseAdvertisement(t *testing.T) {
 		{listenAddress: "192.168.0.2:7400", expectedError: `pass "auto"`},
 	} {
 		configured := strings.FieldsFunc(c.configured, func(r rune) bool { return r == ',' })
-		actual, err := parseAdvertisement(configured, netip.MustParseAddrPort(cmp.Or(c.listenAddress, "[::]:7400")), false)
+		actual, err := ParseAdvertisement(configured, netip.MustParseAddrPort(cmp.Or(c.listenAddress, "[::]:7400")), false)
 		if !reflect.DeepEqual(actual, c.expected) || (err == nil) != (c.expectedError == "") || (err != nil && !strings.Contains(err.Error(), c.expectedError)) {
 			t.Errorf("%q on %q gives %+v and error %v, expected %+v and %q", c.configured, c.listenAddress, actual, err, c.expected, c.expectedError)
 		}

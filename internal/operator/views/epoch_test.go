@@ -1,4 +1,4 @@
-package tuvara
+package views
 
 import (
 	"testing"
@@ -21,7 +21,7 @@ func TestMissingMembersAreReportedOnlyWhenFinal(t *testing.T) {
 		if test.isRecorded {
 			view.Status.ProgressAtEnd = members
 		}
-		if count := len(convertView(view).Missing); count != test.expectedCount {
+		if count := len(ConvertEpoch(view).Missing); count != test.expectedCount {
 			t.Errorf("%+v: missing has %d members", test, count)
 		}
 	}
@@ -29,7 +29,7 @@ func TestMissingMembersAreReportedOnlyWhenFinal(t *testing.T) {
 
 // An epoch that retires by the clock causes no event, but gets its missing members.
 func TestSummaryOfUnexplainedFailureIsNotCached(t *testing.T) {
-	var cache summaryCache
+	var cache SummaryCache
 	epoch := api.Epoch{State: api.StateFailed, Phase: api.PhaseDone, Members: []api.MemberProgress{{Dealt: true}}}
 	for _, reason := range []string{"aborted", "aborted; missing: 1"} {
 		epoch.Reason = reason
@@ -45,7 +45,7 @@ func TestRetiredFailureNamesNoMemberThatAborted(t *testing.T) {
 	view := epochs.View{Announcement: &chain.Announcement{}}
 	view.Status.State = api.StateFailed
 	view.Status.Members = []api.MemberProgress{{Dealt: true}, {Aborted: true}, {Aborted: true}, {}}
-	if count := len(convertView(view).Missing); count > 1 {
+	if count := len(ConvertEpoch(view).Missing); count > 1 {
 		t.Errorf("missing has %d members, expected at most the last", count)
 	}
 }

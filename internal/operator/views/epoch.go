@@ -1,14 +1,19 @@
-package tuvara
+// Package views converts the services' state into the types of package api. No result of a conversion shares memory with the node.
+package views
 
 import (
+	"cmp"
+	"log/slog"
+	"slices"
+
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/operator/health"
 	"github.com/tuvara-chain/tuvara/internal/service/epochs"
 )
 
-// convertView returns a view that shares no memory with the node.
-func convertView(view epochs.View) api.Epoch {
+// ConvertEpoch omits what other services than the epochs know: the members' problems and the release mark.
+func ConvertEpoch(view epochs.View) api.Epoch {
 	status := view.Status
 	epoch := api.Epoch{
 		Epoch: view.Number, CeremonyID: view.CeremonyID, State: status.State, Phase: status.Phase,
@@ -44,4 +49,34 @@ func convertView(view epochs.View) api.Epoch {
 // copyList returns a copy that the caller may modify, and that JSON encodes as [] if it is empty.
 func copyList[Item comparable](items []Item) []Item {
 	return append([]Item{}, items...)
+}
+
+// LogEpoch records a change of an epoch's state or phase.
+func LogEpoch(logger *slog.Logger, epoch api.Epoch) {
+	logger = logger.With("epoch", epoch.Epoch, "state", epoch.State, "phase", epoch.Phase)
+	switch {
+	case epoch.Cancelled:
+		logger.Info("epoch is cancelled")
+	case epoch.State == api.StateRunning:
+		logger.Info("ceremony phase changed", "ceremony_id", epoch.CeremonyID, "reason", epoch.Reason)
+	case epoch.State == api.StateTimedOut:
+		// Every epoch that is announced after its deadline, as after a failover, passes through this state.
+		logger.Info("waiting for the epoch's certificate", "reason", epoch.Reason)
+	case epoch.State == api.StateFailed:
+		logger.Warn("epoch has no key", "reason", epoch.Reason)
+	default:
+		logger.Info("epoch has a key", "group_key", epoch.GroupKey, "share_index", epoch.ShareIndex)
+	}
+}
+
+// CopyCertificate sorts the lists as the certificate's encodings do.
+func CopyCertificate(original *chain.Certificate) *chain.Certificate {
+	certificate := *original
+	certificate.Commitments = slices.Clone(original.Commitments)
+	certificate.Signatures = slices.SortedFunc(slices.Values(original.Signatures), func(a, b chain.MemberSignature) int {
+		return cmp.Compare(a.ShareIndex, b.ShareIndex)
+	})
+	certificate.Qualified = slices.Sorted(slices.Values(original.Qualified))
+	certificate.Disqualified = slices.Sorted(slices.Values(original.Disqualified))
+	return &certificate
 }

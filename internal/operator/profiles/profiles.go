@@ -1,4 +1,6 @@
-package tuvara
+// Package profiles records Go's profiles without net/http/pprof, whose import would publish them on an embedding program's
+// http.DefaultServeMux.
+package profiles
 
 import (
 	"bytes"
@@ -12,16 +14,14 @@ import (
 	"github.com/tuvara-chain/tuvara/api"
 )
 
-// This file avoids net/http/pprof, whose import would publish the profiles on an embedding program's http.DefaultServeMux.
-
 const (
 	defaultProfileSeconds = 30
 	maxProfileSeconds     = 3600
 	maxProfileDebugLevel  = 2
 )
 
-// ListProfiles returns the names that [Node.GetProfile] accepts.
-func (n *Node) ListProfiles() []string {
+// ListNames returns the names that [GetProfile] accepts.
+func ListNames() []string {
 	names := []string{api.ProfileCPU, api.ProfileTrace}
 	for _, profile := range pprof.Profiles() {
 		names = append(names, profile.Name())
@@ -29,9 +29,8 @@ func (n *Node) ListProfiles() []string {
 	return names
 }
 
-// GetProfile returns one of Go's profiles of the whole process. It does not cover the burn's child processes.
-// An unknown name is [api.ErrNotFound], and a recording during another one of its kind is [api.ErrConflict].
-func (n *Node) GetProfile(ctx context.Context, request api.ProfileRequest) ([]byte, error) {
+// GetProfile returns one of Go's profiles of the whole process.
+func GetProfile(ctx context.Context, request api.ProfileRequest) ([]byte, error) {
 	switch request.Name {
 	case api.ProfileCPU:
 		return recordProfile(ctx, request.Seconds, pprof.StartCPUProfile, pprof.StopCPUProfile)
@@ -40,7 +39,7 @@ func (n *Node) GetProfile(ctx context.Context, request api.ProfileRequest) ([]by
 	}
 	profile := pprof.Lookup(request.Name)
 	if profile == nil {
-		return nil, api.Errorf(api.ErrNotFound, "profile is %.80q, expected one of %q", request.Name, n.ListProfiles())
+		return nil, api.Errorf(api.ErrNotFound, "profile is %.80q, expected one of %q", request.Name, ListNames())
 	}
 	var output bytes.Buffer
 	err := profile.WriteTo(&output, int(min(request.Debug, maxProfileDebugLevel)))
