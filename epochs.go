@@ -67,7 +67,7 @@ func (n *Node) GetEpoch(epoch uint64) (api.Epoch, error) {
 		return api.Epoch{}, err
 	}
 	converted := views.ConvertEpoch(view)
-	n.addMemberProblems(&converted, view.Announcement)
+	n.monitor.AddMemberProblems(&converted, view.Announcement)
 	if view.IsChainPaced() {
 		converted.ReleasedRound = n.beacon.GetReleaseMark(epoch)
 	}
@@ -169,7 +169,7 @@ func (n *Node) openEpochs() (err error) {
 			n.gossip.NotifyEpochChange()
 			n.beacon.NotifyEpochChange()
 			n.attestations.NotifyEpochChange()
-			n.health.notifyEpochChange()
+			n.monitor.NotifyEpochChange()
 		},
 		OnEpochChange: n.handleEpochChange,
 	})

@@ -80,7 +80,7 @@ func (n *Node) addHTTPServices() (err error) {
 		Node:         n,
 		Events:       &n.events,
 		Clock:        n.clock,
-		Metrics:      metrics.NewHandler(n.collectMetrics),
+		Metrics:      metrics.NewHandler(n.monitor.CollectMetrics),
 		Token:        n.http.token,
 		AllowedHosts: append([]string{n.config.APIAddress}, n.config.APIAllowedHosts...),
 	}
@@ -93,24 +93,4 @@ func (n *Node) addHTTPService(listener net.Listener, handler http.Handler) {
 	if listener != nil {
 		n.services = append(n.services, func(ctx context.Context) error { return apiserver.Serve(ctx, listener, handler, n.config.Logger) })
 	}
-}
-
-func (n *Node) collectMetrics() metrics.Snapshot {
-	status := n.GetStatus()
-	snapshot := metrics.Snapshot{
-		Status:         status,
-		ActiveEpoch:    n.findEpoch(status.ActiveEpoch),
-		NextEpoch:      n.findEpoch(status.NextEpoch),
-		Store:          n.store.Stats(),
-		Pacer:          n.pacer.Stats(),
-		Transport:      n.transport.Stats(),
-		Traffic:        n.transport.GetTraffic(),
-		WorkerCount:    n.pacer.Workers(),
-		DiskFreeBytes:  n.health.disk.Load().FreeBytes,
-		BeaconCounters: n.beacon.GetCounters(),
-	}
-	if beacon, found := n.beacon.GetStatus(); found {
-		snapshot.Beacon = &beacon
-	}
-	return snapshot
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/operator/health"
 	"github.com/tuvara-chain/tuvara/internal/operator/views"
 	"github.com/tuvara-chain/tuvara/internal/service/meshservice"
 	"github.com/tuvara-chain/tuvara/internal/system/transport"
@@ -45,7 +46,7 @@ func (n *Node) openTransport() (err error) {
 		Proxy:                 proxy,
 		Admit:                 func(id chain.ValidatorID) bool { return n.registry.MayConnect(id) },
 		IsBusy:                func() bool { return n.pacer.Stats().RunningCount > 0 },
-		OnOwnProbe:            n.recordSecondProcess,
+		OnOwnProbe:            n.monitor.RecordSecondProcess,
 		Clock:                 n.clock,
 		Logger:                n.config.Logger,
 	})
@@ -58,6 +59,7 @@ func (n *Node) openTransport() (err error) {
 }
 
 func (n *Node) openMesh() error {
+	n.members = health.NewMemberMonitor(func(peer chain.ValidatorID, payload []byte) { n.mesh.Send(peer, transport.PriorityDeferrable, payload) })
 	ceremonyEvents := meshservice.NewEventQueue()
 	n.mesh = meshservice.NewService(meshservice.Config{
 		Self:          n.ID(),
@@ -65,10 +67,10 @@ func (n *Node) openMesh() error {
 		Addresses:     n.gossip.DialAddresses,
 		HasGossipLink: func() bool { return len(n.gossip.ListLinks()) > 0 },
 		Handler: meshservice.Router{
-			Ceremonies: n.epochs, QueueEvent: ceremonyEvents.AddEvent, Beacon: n.beacon, Attestations: n.attestations, Members: n.health.members,
+			Ceremonies: n.epochs, QueueEvent: ceremonyEvents.AddEvent, Beacon: n.beacon, Attestations: n.attestations, Members: n.members,
 			Charge: n.transport.Charge, HandleEarliestRecord: n.gossip.HandleEarliestRecord,
 		},
-		EncodeHoldNotice: n.health.members.EncodeHeldReport,
+		EncodeHoldNotice: n.members.EncodeHeldReport,
 		Clock:            n.clock,
 		Logger:           n.config.Logger,
 	})

@@ -13,6 +13,8 @@ import (
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/operator/events"
+	"github.com/tuvara-chain/tuvara/internal/operator/health"
+	"github.com/tuvara-chain/tuvara/internal/operator/monitor"
 	"github.com/tuvara-chain/tuvara/internal/operator/views"
 	"github.com/tuvara-chain/tuvara/internal/protocol/gossip"
 	"github.com/tuvara-chain/tuvara/internal/service/attestationservice"
@@ -50,9 +52,9 @@ type Node struct {
 	attestations *attestationservice.Service
 	events       events.Broker
 	http         httpEndpoints
-	health       healthMonitor
+	members      *health.MemberMonitor
+	monitor      monitor.Monitor
 	summaries    views.SummaryCache
-	monitored    views.RecentViews
 
 	expectedMeshPeerCount atomic.Int64
 
@@ -128,6 +130,16 @@ func (n *Node) ID() chain.ValidatorID { return n.key.ID() }
 
 // ListenAddress returns the bound address for peer connections, with the port that the system chose for port 0.
 func (n *Node) ListenAddress() string { return n.transport.Address() }
+
+func (n *Node) checkRunning() error {
+	switch {
+	case n.lifetime.Err() != nil:
+		return errStopped
+	case !n.started.Load():
+		return api.Errorf(api.ErrUnavailable, "the node has not started")
+	}
+	return nil
+}
 
 // callService runs call with a context that also ends when the node stops, so that no caller waits for a stopped service.
 func callService[Result any](ctx context.Context, n *Node, call func(context.Context) (Result, error)) (result Result, err error) {

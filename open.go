@@ -56,7 +56,7 @@ func (n *Node) listStartSteps() []startup.Step {
 		// These steps use the data directory.
 		{Activity: "checking the database", Timeout: startup.LongTimeout, Action: n.openStore},
 		{Activity: "loading the stored state", Timeout: startup.LongTimeout, Action: joinActions(
-			n.openRegistry, n.openEpochs, n.openBeacon, n.openAttestations, n.openGossip, n.openHealth, n.openMesh, n.addHTTPServices)},
+			n.openRegistry, n.openEpochs, n.openBeacon, n.openAttestations, n.openGossip, n.openMesh, n.openMonitor, n.addHTTPServices)},
 	}
 }
 

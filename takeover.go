@@ -22,9 +22,8 @@ const (
 
 // getActivity describes this process to another one with its key. It waits for no disk.
 func (n *Node) getActivity() standby.Activity {
-	disk := n.health.disk.Load() // nil until the node is open
 	activity := standby.Activity{
-		HasFailedDisk: n.store.Stats().RunningCommitTime > takeoverCommitTime || (disk != nil && disk.Err != nil),
+		HasFailedDisk: n.store.Stats().RunningCommitTime > takeoverCommitTime || n.monitor.HasLostDatabase(),
 		IsVoting:      n.epochs.IsVoting(),
 	}
 	for _, epoch := range n.epochs.GetSnapshot().Epochs {
