@@ -5,15 +5,22 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"time"
 
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/operator/requestfiles"
 	"github.com/tuvara-chain/tuvara/internal/operator/views"
 	"github.com/tuvara-chain/tuvara/internal/protocol/addresstable"
 	"github.com/tuvara-chain/tuvara/internal/protocol/gossip"
 	"github.com/tuvara-chain/tuvara/internal/protocol/standby"
 	"github.com/tuvara-chain/tuvara/internal/service/gossipservice"
+	"github.com/tuvara-chain/tuvara/internal/service/routing"
 )
+
+// takeoverCommitTime is the duration of a commit after which a process in standby takes over. Probes of a process that
+// nobody can dial take the rest of the 30 s.
+const takeoverCommitTime = 10 * time.Second
 
 // selectAdvertiseAddresses rejects invalid addresses before the data directory is opened.
 func (n *Node) selectAdvertiseAddresses() (err error) {
@@ -29,7 +36,8 @@ func (n *Node) selectAdvertiseAddresses() (err error) {
 }
 
 func (n *Node) openGossip() error {
-	isTakeoverConfirmed, err := n.hasTakeoverFile()
+	requests := requestfiles.Watcher{Store: n.store, Logger: n.config.Logger, ConfirmTakeover: func() { n.gossip.ConfirmTakeover() }}
+	isTakeoverConfirmed, err := requests.HasTakeoverFile()
 	if err != nil {
 		return err
 	}
@@ -60,14 +68,15 @@ func (n *Node) openGossip() error {
 	if err != nil {
 		return err
 	}
+	n.connections.Gossip = n.gossip
 	if n.gossip.Standby() {
 		n.epochs.SetStandby(true) // before Run, so before any ceremony or beacon signs
 	}
-	n.gossip.RegisterTopic(gossip.TopicBeacon, beaconNetwork{n.transport, n})
+	n.gossip.RegisterTopic(gossip.TopicBeacon, routing.BeaconTopic{Beacon: n.beacon})
 	n.gossip.RegisterTopic(gossip.TopicAttestation, n.attestations)
-	n.services = append(n.services, n.gossip.Run, n.watchRequestFiles)
+	n.services = append(n.services, n.gossip.Run, requests.Run)
 	if isTakeoverConfirmed {
-		return n.removeTakeoverFile()
+		return requests.RemoveTakeoverFile()
 	}
 	return nil
 }
@@ -113,4 +122,18 @@ func (n *Node) handleStandbyChange(isStandby bool) {
 	n.epochs.SetStandby(isStandby)
 	n.beacon.NotifyEpochChange()
 	n.events.Publish(api.Event{Kind: api.EventStandby, Standby: &isStandby})
+}
+
+// getActivity describes this process to another one with its key. It waits for no disk.
+func (n *Node) getActivity() standby.Activity {
+	activity := standby.Activity{
+		HasFailedDisk: n.store.Stats().RunningCommitTime > takeoverCommitTime || n.monitor.HasLostDatabase(),
+		IsVoting:      n.epochs.IsVoting(),
+	}
+	for _, epoch := range n.epochs.GetSnapshot().Epochs {
+		activity.AnnouncedEpoch = max(activity.AnnouncedEpoch, epoch.Number)
+	}
+	release := n.beacon.GetLastRelease()
+	activity.ReleasedEpoch, activity.ReleasedRound = release.Epoch, release.Round
+	return activity
 }

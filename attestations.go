@@ -4,10 +4,9 @@ import (
 	"context"
 
 	"github.com/tuvara-chain/tuvara/api"
-	"github.com/tuvara-chain/tuvara/chain"
-	"github.com/tuvara-chain/tuvara/internal/protocol/beacon"
 	"github.com/tuvara-chain/tuvara/internal/protocol/gossip"
 	"github.com/tuvara-chain/tuvara/internal/service/attestationservice"
+	"github.com/tuvara-chain/tuvara/internal/service/routing"
 )
 
 // GetHandover is [api.Client.GetHandover]. The node has verified the result.
@@ -38,19 +37,10 @@ func (n *Node) GetMessage(ctx context.Context, epoch, index uint64) (api.Message
 func (n *Node) openAttestations() (err error) {
 	n.attestations, err = attestationservice.Open(attestationservice.Config{
 		Self: n.ID(), HasSchedule: n.config.Network.Schedule != nil, Clock: n.clock, Epochs: n.epochs, Store: n.store,
-		Network: attestationNetwork{beaconNetwork{n.transport, n}}, Publish: n.events.Publish, Logger: n.config.Logger,
+		Network: routing.Network{Connections: &n.connections, Topic: gossip.TopicAttestation}, Publish: n.events.Publish, Logger: n.config.Logger,
 	})
 	if err == nil {
 		n.services = append(n.services, n.attestations.Run)
 	}
 	return err
 }
-
-// attestationNetwork has the rounds' connections, and its own gossip topic.
-type attestationNetwork struct{ beaconNetwork }
-
-func (a attestationNetwork) Send(route beacon.Route, payload []byte) {
-	a.sendPayload(route, gossip.TopicAttestation, payload)
-}
-
-func (a attestationNetwork) HoldPeers(peers []chain.ValidatorID) { a.node.mesh.HoldPeers(peers) }

@@ -6,14 +6,12 @@ import (
 	"time"
 
 	"github.com/tuvara-chain/tuvara/api"
-	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/operator/views"
 	"github.com/tuvara-chain/tuvara/internal/protocol/beacon"
 	"github.com/tuvara-chain/tuvara/internal/protocol/gossip"
 	"github.com/tuvara-chain/tuvara/internal/service/beaconservice"
-	"github.com/tuvara-chain/tuvara/internal/service/gossipservice"
+	"github.com/tuvara-chain/tuvara/internal/service/routing"
 	"github.com/tuvara-chain/tuvara/internal/system/store"
-	"github.com/tuvara-chain/tuvara/internal/system/transport"
 )
 
 // startWaitTimeout bounds how long a stalled disk delays GetLatestRound.
@@ -67,6 +65,7 @@ func (n *Node) GetBeaconRound(ctx context.Context, epoch, round uint64) (api.Bea
 }
 
 func (n *Node) openBeacon() error {
+	n.connections.Transport, n.connections.Registry = n.transport, n.registry
 	n.beacon = beaconservice.New(beaconservice.Config{
 		Self:           n.ID(),
 		Clock:          n.clock,
@@ -74,7 +73,7 @@ func (n *Node) openBeacon() error {
 		Epochs:         n.epochs,
 		Store:          n.store.GetRounds(),
 		ReplyGuard:     &store.StallGuard{},
-		Network:        beaconNetwork{n.transport, n},
+		Network:        routing.Network{Connections: &n.connections, Topic: gossip.TopicBeacon},
 		NewKeys:        beacon.NewBLSKeys,
 		OnEpochStarted: n.epochs.MarkStarted,
 		OnRound: func(round beacon.Round) {
@@ -86,51 +85,4 @@ func (n *Node) openBeacon() error {
 	})
 	n.services = append(n.services, n.beacon.Run)
 	return nil
-}
-
-// beaconNetwork connects the beacon to the mesh and to its gossip topic.
-type beaconNetwork struct {
-	*transport.Transport
-	node *Node
-}
-
-func (b beaconNetwork) Send(route beacon.Route, payload []byte) {
-	b.sendPayload(route, gossip.TopicBeacon, payload)
-}
-
-func (b beaconNetwork) sendPayload(route beacon.Route, topic gossip.Topic, payload []byte) {
-	if route.IsMesh {
-		b.node.mesh.Send(route.Peer, transport.PriorityControl, payload)
-	} else {
-		b.node.gossip.SendTopic(route.LinkID, topic, payload)
-	}
-}
-
-func (b beaconNetwork) ListLinks() (links []beacon.Link) {
-	for _, link := range b.node.gossip.ListLinks() {
-		links = append(links, convertBeaconLink(link))
-	}
-	return links
-}
-
-func convertBeaconLink(link gossipservice.Link) beacon.Link {
-	return beacon.Link{ID: link.ID, Peer: link.Peer, IsOutbound: link.IsOutbound, IsTree: link.IsTree}
-}
-
-func (b beaconNetwork) SetSources(peers []chain.ValidatorID) { b.node.registry.SetRoundSources(peers) }
-
-func (b beaconNetwork) LeaseConnections(peers []chain.ValidatorID, duration time.Duration) {
-	b.node.mesh.LeaseConnections(peers, duration)
-}
-
-func (b beaconNetwork) RedialPeers(peers []chain.ValidatorID) { b.node.mesh.RedialPeers(peers) }
-
-func (b beaconNetwork) HandleLinkOpened(link gossipservice.Link) {
-	b.node.beacon.HandleLinkOpened(convertBeaconLink(link))
-}
-
-func (beaconNetwork) HandleLinkClosed(gossipservice.Link) {}
-
-func (b beaconNetwork) HandlePayload(link gossipservice.Link, payload []byte) {
-	b.node.beacon.HandleGossipPayload(beacon.Route{Peer: link.Peer, LinkID: link.ID}, payload)
 }

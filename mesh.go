@@ -74,6 +74,7 @@ func (n *Node) openMesh() error {
 		Clock:            n.clock,
 		Logger:           n.config.Logger,
 	})
+	n.connections.Mesh = n.mesh
 	n.services = append(n.services, n.deferUntilResumed(n.mesh.Run), ceremonyEvents.Run)
 	return nil
 }

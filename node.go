@@ -12,6 +12,7 @@ import (
 
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/operator/apiserver"
 	"github.com/tuvara-chain/tuvara/internal/operator/events"
 	"github.com/tuvara-chain/tuvara/internal/operator/health"
 	"github.com/tuvara-chain/tuvara/internal/operator/monitor"
@@ -23,6 +24,7 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/service/gossipservice"
 	"github.com/tuvara-chain/tuvara/internal/service/meshservice"
 	"github.com/tuvara-chain/tuvara/internal/service/registry"
+	"github.com/tuvara-chain/tuvara/internal/service/routing"
 	"github.com/tuvara-chain/tuvara/internal/system/clock"
 	"github.com/tuvara-chain/tuvara/internal/system/keyfile"
 	"github.com/tuvara-chain/tuvara/internal/system/logqueue"
@@ -50,11 +52,14 @@ type Node struct {
 	epochs       *epochs.Manager
 	beacon       *beaconservice.Service
 	attestations *attestationservice.Service
+	connections  routing.Connections
 	events       events.Broker
-	http         httpEndpoints
 	members      *health.MemberMonitor
 	monitor      monitor.Monitor
 	summaries    views.SummaryCache
+
+	apiEndpoint, metricsEndpoint apiserver.Endpoint
+	apiToken                     string
 
 	expectedMeshPeerCount atomic.Int64
 

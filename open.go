@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
-	"time"
 
 	"github.com/tuvara-chain/tuvara/internal/system/clock"
 	"github.com/tuvara-chain/tuvara/internal/system/keyfile"
@@ -12,7 +11,6 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/system/pacer"
 	"github.com/tuvara-chain/tuvara/internal/system/startup"
 	"github.com/tuvara-chain/tuvara/internal/system/store"
-	"github.com/tuvara-chain/tuvara/internal/timing"
 )
 
 // Open validates config, binds the node's sockets, locks its data directory and loads its state.
@@ -34,7 +32,7 @@ func OpenContext(ctx context.Context, config Config) (*Node, error) {
 	}
 	n := &Node{config: config, logQueue: logQueue, clock: systemClock}
 	if config.WallClock != nil {
-		n.clock = replacedWallClock{n.clock, config.WallClock}
+		n.clock = clock.ReplaceWall(n.clock, config.WallClock)
 	}
 	n.lifetime, n.stop = context.WithCancelCause(context.Background())
 	for _, step := range n.listStartSteps() {
@@ -49,38 +47,15 @@ func OpenContext(ctx context.Context, config Config) (*Node, error) {
 func (n *Node) listStartSteps() []startup.Step {
 	return []startup.Step{
 		// These steps can reject the configuration, and write nothing.
-		{Activity: "reading the key file", Timeout: startup.ShortTimeout, Action: joinActions(n.loadKey)},
-		{Activity: "reading the CPU limits", Timeout: startup.ShortTimeout, Action: joinActions(n.openPacer)},
-		{Activity: "binding the listen address", Timeout: startup.ShortTimeout, Action: joinActions(n.openTransport, n.selectAdvertiseAddresses)},
-		{Activity: "reading the token file and binding the HTTP addresses", Timeout: startup.ShortTimeout, Action: joinActions(n.bindHTTP)},
+		{Activity: "reading the key file", Timeout: startup.ShortTimeout, Action: startup.JoinActions(n.loadKey)},
+		{Activity: "reading the CPU limits", Timeout: startup.ShortTimeout, Action: startup.JoinActions(n.openPacer)},
+		{Activity: "binding the listen address", Timeout: startup.ShortTimeout, Action: startup.JoinActions(n.openTransport, n.selectAdvertiseAddresses)},
+		{Activity: "reading the token file and binding the HTTP addresses", Timeout: startup.ShortTimeout, Action: startup.JoinActions(n.bindHTTP)},
 		// These steps use the data directory.
 		{Activity: "checking the database", Timeout: startup.LongTimeout, Action: n.openStore},
-		{Activity: "loading the stored state", Timeout: startup.LongTimeout, Action: joinActions(
+		{Activity: "loading the stored state", Timeout: startup.LongTimeout, Action: startup.JoinActions(
 			n.openRegistry, n.openEpochs, n.openBeacon, n.openAttestations, n.openGossip, n.openMesh, n.openMonitor, n.addHTTPServices)},
 	}
-}
-
-func joinActions(actions ...func() error) func(context.Context) error {
-	return func(ctx context.Context) error {
-		for _, action := range actions {
-			if err := cmp.Or(action(), context.Cause(ctx)); err != nil {
-				return err
-			}
-		}
-		return nil
-	}
-}
-
-// replacedWallClock takes the time of day from Config.WallClock.
-type replacedWallClock struct {
-	clock.Clock
-	readWall func() time.Time
-}
-
-func (c replacedWallClock) Now() timing.Instant {
-	reading := c.Clock.Now()
-	reading.Wall = c.readWall().Round(0)
-	return reading
 }
 
 func (n *Node) loadKey() (err error) {

@@ -2,6 +2,7 @@
 package startup
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -64,5 +65,17 @@ func abandonAction(result <-chan error, cleanUp func()) {
 	select {
 	case <-isClean:
 	case <-time.After(cancellationTimeout):
+	}
+}
+
+// JoinActions returns an Action that runs actions in order, until one fails or its context ends.
+func JoinActions(actions ...func() error) func(context.Context) error {
+	return func(ctx context.Context) error {
+		for _, action := range actions {
+			if err := cmp.Or(action(), context.Cause(ctx)); err != nil {
+				return err
+			}
+		}
+		return nil
 	}
 }
