@@ -99,7 +99,7 @@ func Backup(ctx context.Context, logger *slog.Logger, source, destination string
 	// The node keeps one copy of its database. It locks the data directory, so backups exclude each other on a subdirectory.
 	switch lock, err := diskio.LockDirectory(source + "/" + RoundDirectoryName); {
 	case err == nil:
-		defer diskio.UnlockAndClose(lock) //nolint:errcheck // The descriptor is read-only.
+		defer diskio.UnlockAndClose(lock)
 	case errors.Is(err, diskio.ErrLocked):
 		return fmt.Errorf("another backup of data directory %q is running", source)
 	}
@@ -115,7 +115,8 @@ func Backup(ctx context.Context, logger *slog.Logger, source, destination string
 	if err := b.amendCopy(ctx, logger, records); err != nil {
 		return fmt.Errorf("copy of data directory %q: %w", source, err)
 	}
-	if err := b.finishFiles(database.Sys().(*syscall.Stat_t)); err != nil {
+	owner := database.Sys().(*syscall.Stat_t)
+	if err := cmp.Or(b.copyTokenMode(owner), b.finishFiles(owner)); err != nil {
 		return err
 	}
 	if err := os.Rename(partial, resolved); err != nil {
@@ -278,6 +279,15 @@ func readFileMetadata(path string) (map[string]string, error) {
 		return nil, err
 	}
 	return current.readMetadata()
+}
+
+// copyTokenMode lets a chain node in the node's group read the token after a restore.
+func (b backup) copyTokenMode(owner *syscall.Stat_t) error {
+	info, err := b.source.Stat(TokenFileName)
+	if err != nil || info.Sys().(*syscall.Stat_t).Gid != owner.Gid {
+		return ignoreMissing(err)
+	}
+	return os.Chmod(filepath.Join(b.directory, TokenFileName), info.Mode()&0o640)
 }
 
 // finishFiles syncs the copy. If root makes it, it gets the database's owner, so that the node can open it.

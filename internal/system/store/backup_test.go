@@ -83,7 +83,7 @@ func TestBackupDuringWritesHoldsAllEarlierOnes(t *testing.T) {
 func TestBackupOfStoppedNodeKeepsTokenAndOwnerAndChangesOnlyTheCopy(t *testing.T) {
 	source, destination := t.TempDir(), filepath.Join(t.TempDir(), "backup")
 	store := openStore(t, source)
-	require.NoError(t, errors.Join(writeStep(store, 1), store.Close(), os.WriteFile(filepath.Join(source, TokenFileName), []byte("token"), 0o640)))
+	require.NoError(t, errors.Join(writeStep(store, 1), store.Close(), os.WriteFile(filepath.Join(source, TokenFileName), []byte("token"), 0o600)))
 	owner := os.Geteuid()
 	if owner == 0 && os.Chown(store.path, 12345, 12345) == nil {
 		owner = 12345
@@ -172,6 +172,20 @@ func TestBackupResolvesItsDestinationAsTheKernelDoes(t *testing.T) {
 	destination := filepath.Join(source, TranscriptDirectoryName, "1.transcript")
 	if err := Backup(t.Context(), slog.Default(), source, destination); err == nil || !strings.Contains(err.Error(), "belong to the node") {
 		t.Errorf("the backup to %s has the error %v, expected a refusal", destination, err)
+	}
+}
+
+func TestBackupKeepsTheGroupsAccessToTheToken(t *testing.T) {
+	for _, mode := range []os.FileMode{0o600, 0o640} {
+		source, destination := t.TempDir(), filepath.Join(t.TempDir(), "backup")
+		path := filepath.Join(source, TokenFileName)
+		require.NoError(t, errors.Join(openStore(t, source).Close(), os.WriteFile(path, nil, mode), os.Chmod(path, mode)))
+		require.NoError(t, Backup(t.Context(), slog.Default(), source, destination))
+		info, err := os.Stat(filepath.Join(destination, TokenFileName))
+		require.NoError(t, err)
+		if info.Mode() != mode {
+			t.Errorf("the token has mode %s, expected %s", info.Mode(), mode)
+		}
 	}
 }
 
