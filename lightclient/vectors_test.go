@@ -242,6 +242,7 @@ func buildWindowSteps() (steps []Step) {
 		newStep("successor of the oldest epoch in the window", Valid, home.SignHandover(1, 100)),
 		newStep("successor of an expired epoch", ExpiredEpoch, home.SignHandover(1, 101)),
 		newStep("replay from an expired epoch", Valid, home.SignHandover(1, 2)),
+		newStep("contradiction by an expired epoch", ExpiredEpoch, home.SignHandover(1, 2), func(h *handover) { h.CeremonyID[0]++ }, signAgain),
 		newStep("round of an expired epoch", Valid, home.SignRound(1, 1)),
 		newStep("successor of the next oldest epoch", Valid, home.SignHandover(2, 101)),
 	)

@@ -24,7 +24,7 @@ const SuccessionWindow = 16
 var (
 	// ErrUntrustedEpoch reports an epoch to which no applied handover leads.
 	ErrUntrustedEpoch = errors.New("epoch is not trusted")
-	// ErrExpiredEpoch reports a new successor of an epoch that has left the [SuccessionWindow].
+	// ErrExpiredEpoch reports a handover from an epoch that has left the [SuccessionWindow], unless it repeats a trusted epoch.
 	ErrExpiredEpoch = errors.New("epoch is too old to add a successor")
 	// ErrConflict reports a correctly signed handover that contradicts a trusted epoch. A committee is compromised.
 	ErrConflict = errors.New("epoch is already trusted with other values")
@@ -76,29 +76,38 @@ func (v *Verifier) ApplyHandover(handover verifier.Handover) error {
 	if err != nil {
 		return fmt.Errorf("handover to epoch %d: %w", handover.Epoch, err)
 	}
+	v.mutex.RLock()
+	_, err = v.checkSuccessor(handover)
+	v.mutex.RUnlock()
+	if errors.Is(err, ErrExpiredEpoch) {
+		return err // Without the pairing check, a caller need not remember which handovers were expired.
+	}
 	if err := handover.Verify(previous.GroupKey); err != nil {
 		return err
 	}
-	return v.addSuccessor(handover)
-}
-
-// addSuccessor takes a verified handover.
-func (v *Verifier) addSuccessor(handover verifier.Handover) error {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
+	next, err := v.checkSuccessor(handover)
+	if err == nil {
+		v.epochs[next.Epoch] = next
+		v.latestEpoch = max(v.latestEpoch, next.Epoch)
+	}
+	return err
+}
+
+// checkSuccessor returns the epoch to trust if the signature of handover is valid. An expired committee causes no conflict,
+// because a caller may stop for one.
+func (v *Verifier) checkSuccessor(handover verifier.Handover) (Epoch, error) {
 	key := TrustedKey{Epoch: handover.Epoch, GroupKey: handover.GroupKey, CeremonyID: handover.CeremonyID}
-	if trusted, isTrusted := v.epochs[handover.Epoch]; isTrusted {
-		if trusted.TrustedKey != key || !trusted.Start.Equal(handover.EpochStart) || trusted.BeaconPeriod != handover.BeaconPeriod {
-			return fmt.Errorf("%w: %d", ErrConflict, handover.Epoch)
-		}
-		return nil
+	switch trusted, isTrusted := v.epochs[handover.Epoch]; {
+	case isTrusted && trusted.TrustedKey == key && trusted.Start.Equal(handover.EpochStart) && trusted.BeaconPeriod == handover.BeaconPeriod:
+		return trusted, nil
+	case len(v.epochs)-v.epochs[handover.PreviousEpoch].sequence > SuccessionWindow:
+		return Epoch{}, fmt.Errorf("handover to epoch %d: %w: %d", handover.Epoch, ErrExpiredEpoch, handover.PreviousEpoch)
+	case isTrusted:
+		return Epoch{}, fmt.Errorf("%w: %d", ErrConflict, handover.Epoch)
 	}
-	if len(v.epochs)-v.epochs[handover.PreviousEpoch].sequence > SuccessionWindow {
-		return fmt.Errorf("handover to epoch %d: %w: %d", handover.Epoch, ErrExpiredEpoch, handover.PreviousEpoch)
-	}
-	v.epochs[handover.Epoch] = Epoch{TrustedKey: key, Start: handover.EpochStart, BeaconPeriod: handover.BeaconPeriod, sequence: len(v.epochs)}
-	v.latestEpoch = max(v.latestEpoch, handover.Epoch)
-	return nil
+	return Epoch{TrustedKey: key, Start: handover.EpochStart, BeaconPeriod: handover.BeaconPeriod, sequence: len(v.epochs)}, nil
 }
 
 // VerifyRound checks a round of a trusted epoch, and returns its randomness.

@@ -57,6 +57,9 @@ func (h Handover) validate() error {
 	if h.EpochStart.Before(time.Unix(0, 0)) || h.EpochStart.After(time.Unix(0, math.MaxInt64)) {
 		return fmt.Errorf("epoch_start is %s, expected 0 to 2^63-1 nanoseconds since 1970", h.EpochStart)
 	}
+	if _, err := chain.ParseBeaconPeriod(h.BeaconPeriod.String()); err != nil {
+		return err
+	}
 	_, err := beacon.ParsePublicKey(h.GroupKey)
 	return err
 }

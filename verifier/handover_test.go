@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/chaintest/proofs"
 	"github.com/tuvara-chain/tuvara/verifier"
 )
 
@@ -24,6 +25,19 @@ func TestHandoverAndMessageHaveSpecifiedSigningBytes(t *testing.T) {
 	} {
 		if expected := hex.EncodeToString([]byte(test.domain)) + "00" + test.rest; hex.EncodeToString(test.actual) != expected {
 			t.Errorf("%s: signing bytes are %x, expected %s", test.domain, test.actual, expected)
+		}
+	}
+}
+
+// A node that stored such a handover would serve lists that no client can decode.
+func TestHandoverWithInvalidPeriodIsRefused(t *testing.T) {
+	const signer proofs.Chain = "test"
+	for period, isValid := range map[time.Duration]bool{time.Second: true, -1: true, 0: false, 1: false, -time.Second: false} {
+		handover := signer.SignHandover(1, 2)
+		handover.BeaconPeriod = chain.BeaconPeriod(period)
+		handover.Signature = signer.Sign(1, handover.SigningBytes())
+		if err := handover.Verify(signer.GetKey(1).GroupKey); (err == nil) != isValid {
+			t.Errorf("with beacon_period %s the error is %v, expected a valid handover: %t", period, err, isValid)
 		}
 	}
 }

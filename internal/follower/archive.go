@@ -18,13 +18,11 @@ import (
 // errInvalid marks data that an honest upstream of this chain never sends.
 var errInvalid = errors.New("invalid data")
 
-type (
-	roundKey    struct{ epoch, round uint64 }
-	handoverKey struct{ previousEpoch, epoch uint64 }
-)
+type roundKey struct{ epoch, round uint64 }
 
 // archive is the only way from an upstream to a client: each add method verifies, then stores, then publishes. It returns
-// nil for what is held or pruned, without a pairing check, and [lightclient.ErrUntrustedEpoch] for an unknown epoch.
+// nil for what is held or pruned, without a pairing check, and [lightclient.ErrUntrustedEpoch] for an unknown epoch, or
+// for an expired one's handover.
 type archive struct {
 	directory    *directory
 	verifier     *lightclient.Verifier
@@ -38,8 +36,6 @@ type archive struct {
 
 	// writeMutex orders all changes and their events. Readers never take it, so they never wait for a sync.
 	writeMutex sync.Mutex
-	// expiredHandovers are correctly signed, but arrived after the light client's succession window. writeMutex guards them.
-	expiredHandovers map[handoverKey]struct{}
 	// chainID is "" until an announcement proves it. writeMutex guards it.
 	chainID string
 
@@ -59,7 +55,7 @@ func openArchive(config Config, publish func(api.Event), fail func(error)) (*arc
 	a := &archive{
 		directory: directory, verifier: lightclient.NewVerifier(key), retainEpochs: config.RetainEpochs, trustedEpoch: key.Epoch,
 		publish: publish, fail: fail,
-		gapSignal: make(chan struct{}, 1), expiredHandovers: map[handoverKey]struct{}{}, unsynced: map[roundKey]beacon.Signature{},
+		gapSignal: make(chan struct{}, 1), unsynced: map[roundKey]beacon.Signature{},
 		epochs: []*epochState{{number: key.Epoch, groupKey: key.GroupKey, ceremonyID: key.CeremonyID}},
 	}
 	// A handover fails here if one before it is damaged. Both are then fetched and appended again.
@@ -180,14 +176,12 @@ func (a *archive) addHandover(handover api.Handover) error {
 	}
 	a.writeMutex.Lock()
 	defer a.writeMutex.Unlock()
-	key := handoverKey{handover.PreviousEpoch, handover.Epoch}
-	if _, isExpired := a.expiredHandovers[key]; isExpired || a.hasHandover(handover) {
+	if a.hasHandover(handover) {
 		return nil
 	}
 	switch err := a.verifier.ApplyHandover(handover); {
 	case errors.Is(err, lightclient.ErrExpiredEpoch):
-		a.expiredHandovers[key] = struct{}{}
-		return nil
+		return lightclient.ErrUntrustedEpoch
 	case err != nil:
 		return fmt.Errorf("%w: %w", errInvalid, err)
 	}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tuvara-chain/tuvara/api"
+	"github.com/tuvara-chain/tuvara/beacon"
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/lightclient"
 )
@@ -139,6 +140,28 @@ func TestOldCommitteeAddsNoSuccessor(t *testing.T) {
 		round := n.signRounds(activeEpoch, 1)
 		advanceTime(scanInterval + time.Second)
 		follower.expectStatus("/v1/epochs/2/handover", http.StatusNotFound)
+		follower.expectReply("/v1/beacon/latest", round)
+		follower.expectConditions("")
+	})
+}
+
+func TestOldCommitteeCannotMakeAnUpstreamInvalid(t *testing.T) {
+	runNetworkTest(t, chain.ChainPaced, func(_ *testing.T, n *testNetwork) {
+		n.startUpstream("validator", n.honest)
+		const activeEpoch = lightclient.SuccessionWindow + 2
+		var forged api.Handover
+		for epoch := uint64(2); epoch <= activeEpoch; epoch++ {
+			forged = n.handOver(epoch-1, epoch, chain.ChainPaced, 0)
+		}
+		follower := n.startFollower("follower", n.newConfig("validator"))
+		advanceTime(time.Second)
+		forged.PreviousEpoch, forged.BeaconPeriod = 1, clockPaced
+		forged.Signature = beacon.Sign(deriveSecret(1), forged.SigningBytes())
+		n.mutex.Lock()
+		n.handovers = append(n.handovers, forged)
+		n.mutex.Unlock()
+		round := n.signRounds(activeEpoch, 1)
+		advanceTime(2 * pollInterval)
 		follower.expectReply("/v1/beacon/latest", round)
 		follower.expectConditions("")
 	})

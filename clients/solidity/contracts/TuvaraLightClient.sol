@@ -111,10 +111,10 @@ contract TuvaraLightClient {
         Epoch storage existing = epochs[epoch];
         if (existing.keyHash != 0) {
             next.sequence = existing.sequence;
-            if (keccak256(abi.encode(existing)) != keccak256(abi.encode(next))) revert ConflictingHandover(epoch);
-            return;
+            if (keccak256(abi.encode(existing)) == keccak256(abi.encode(next))) return;
         }
         if (_epochCount - epochs[previousEpoch].sequence > SUCCESSION_WINDOW) revert ExpiredEpoch(previousEpoch);
+        if (existing.keyHash != 0) revert ConflictingHandover(epoch);
         _addEpoch(epoch, next, groupKey);
     }
 

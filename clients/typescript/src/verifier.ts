@@ -81,14 +81,12 @@ export class Verifier {
     const { epoch, epochStart, beaconPeriod } = handover;
     const next = { epoch, groupKey: handover.groupKey.toLowerCase(), ceremonyId: handover.ceremonyId.toLowerCase(), epochStart, beaconPeriod };
     const existing = this.#entries.get(epoch)?.trusted;
-    if (existing !== undefined) {
-      const fields = ["groupKey", "ceremonyId", "epochStart", "beaconPeriod"] as const;
-      if (fields.every((field) => existing[field] === next[field])) return;
-      throw new VerificationError("conflict", `${name}: the epoch is already trusted with other values`);
-    }
+    const fields = ["groupKey", "ceremonyId", "epochStart", "beaconPeriod"] as const;
+    if (fields.every((field) => existing?.[field] === next[field])) return;
     if (this.#entries.size - this.#getEntry(handover.previousEpoch).sequence > SUCCESSION_WINDOW) {
       throw new VerificationError("expired_epoch", `${name}: the previous epoch is too old to add a successor`);
     }
+    if (existing !== undefined) throw new VerificationError("conflict", `${name}: the epoch is already trusted with other values`);
     this.#addEpoch(next, key);
   }
 
