@@ -67,7 +67,7 @@ The exchange of dealings and other work are in the later commits too. One run ea
 
 - A member that leaves a round gets the prevotes that it lacks from every locked member. That is quadratic if it lacks many. Any sampling would let one hidden lock fail a lottery, which G12 excludes.
 - Complaints and reveals are still compared by hash lists, and a double signer forces the list of its group. Both need a malicious member, and cost what every sync cost before.
-- A value's holders are asked in waves, so `f` silent voters can delay a large list by several hops, where all were asked within one. No test checks G12 with them above 43 members.
+- A value's holders are asked in waves, so `f` silent voters can delay a large list by several hops, where all were asked within one. [A later test](silent-voters.md) checks G12 with them.
 - A list of dealings travels as hashes. A bitmap with exceptions would make a split round's lists free, instead of bounded.
 - A late member fetches the prevotes of a decided stage if they arrive in the same pass as the precommits: 110 kB per stage at 1,000 members.
 - Admission and the transcript are linear in a healthy ceremony. In one profile of 1,000 members they took about 0.1 CPU-seconds beside the signatures and digests, and their tables 3 MB. The memory was the dealings.

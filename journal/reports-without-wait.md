@@ -27,7 +27,7 @@ Two other waits turned out not to be coordination:
    - A member with fewer than eight long burns per worker still waits. Its last burns run concurrently, so screening cannot put a complaint ahead of the report.
 2. **The empty value is known from the start.** A lagging member asked up to 64 voters for it.
 3. **With `f+1` prevotes that omit a dealer, its silence counts from its last frame,** not from the member's own liveness check. Slow members sent that check up to 1.8 s after the others, and with `f` stopped the quorum needs them.
-   The first `f+1` voters still wait the whole timeout after their checks.
+   The first `f+1` voters still wait the whole timeout after their checks, and a check always gets a hop.
 
 ## Results
 
@@ -43,6 +43,26 @@ Two other waits turned out not to be coordination:
 Changes 1 and 2 took the mean member's fetch requests from about 40 to 3. Change 3 acts only if a dealing is lost with its dealer, as in the second seed. With steal time and no fault, the
 last member's own CPU decides, so only the median gains.
 
+On separate machines, with that day's changes to the dissemination and the mathematics too:
+
+| Members | Fault | Median seconds from the own verification to the key: before | After |
+|---|---|---|---|
+| 150 | None | 1.04, 1.03, 1.06 | 0.39, 0.37 |
+| 512 | None | 1.98 to 2.05 | 0.81, 0.97 |
+
+With a third stopped, the key came 2.0 and 1.4 s after the slowest member's verification at 512, instead of 3.3 s, and 1.9 s after it at 1,000. The others are idle
+meanwhile: the quorum needs that member's report, and then every member in each of two more steps.
+
+With a burn of 8.5 s, 512 simulated members of which `f` crash with their reports have a delay of 0.45 s instead of 1.1. Solana's seats with threshold dealers have 0.3 s, 0.85 to 1.05 s with the
+heaviest third down, and 11.1 s with split rounds and two lost lotteries per stage. The search's attack on 512 members was not repeated. The search ran 1,600 plans at 19 members, over all weight profiles, and violated no check:
+
+| Burn | Dealers | Lotteries lost | Worst delay |
+|---|---|---|---|
+| 8.5 s | All | Two per stage | 11.1 s |
+| 8.5 s | Threshold | Two per stage | 19.2 s: a candidate's clock is an hour behind beside `f` stopped members, [as before](waiting-for-members.md#the-search-with-a-burn-of-85-s) |
+| 8.5 s | Both | Any | 52.6 s, with every lottery of stage 2 lost |
+| 1 ms | Both | Any | 18.3 s, with slow disks and a link beyond G12's assumptions. Such a link also failed one lottery, which is K16. |
+
 ## Options that lost
 
 | Option | Why |
@@ -51,7 +71,8 @@ last member's own CPU decides, so only the median gains.
 | Reports as the prevotes, and the wait before the precommit | It saves the step and keeps the wait. A complaint during that wait would meet a prevote quorum, which overrides objections, so malicious members could void the wait anyway. |
 | Ignoring arriving dealings when a silent dealer is given up | My first guess for change 3. It changed nothing: the slow members' checks had left late. |
 | Sending a screened complaint before its burn | It would remove the remaining wait. But no verdict is used before its burn. |
+| Dropping votes beyond a quorum unchecked | Not built. All signature checks take 0.21 of 3.0 CPU-seconds at 1,000 members, so it saves at most 2%, and nothing with `f` stopped. Double votes would go unproven. |
 | The report with the precommit of stage 1 | The slowest member verifies long after both. It would halve a complaint's head start, and a failed round would need a second report. |
-| The confirmation as the precommit of round 0 | The one step that is left to save with `f` stopped: 0.2 to 0.5 s simulated, and 1.7 s in the one real run. An honest member would sometimes confirm two results. Two certificates would then prove no double signing, and late members would need a key without a decision. |
+| The confirmation as the precommit of round 0 | The one step that is left to save with `f` stopped: 0.2 to 0.5 s simulated, and 0.5 to 1.1 s on separate machines. An honest member would sometimes confirm two results. Two certificates would then prove no double signing, and late members would need a key without a decision. |
 
 Three steps must follow the slowest needed member's last check. Its report makes the shares recoverable, a lock keeps the value exclusive, and each member confirms only one result.
