@@ -190,7 +190,7 @@ var bugs = []bug{
 	{"readiness/ignores_report_of_burning_member", ceremonyDirectory + "stage_rules.go", "!r.dealings.hasVotedInDecidingRound(author)", "true", "ceremony.TestSilenceEndsWaitOnlyForReportOfMemberThatDidNotVote"},
 	{"readiness/ignores_offered_dealing", ceremonyDirectory + "stage_rules.go", "r.countSources(dealer) > 0 || ", "", "ceremony.TestOfferedDealingOfFailedDealerIsAwaited"},
 	{"readiness/checks_only_after_quorum", ceremonyDirectory + "steps.go", "c.dealings.items.start()", "", "ceremony.TestFailureDetectionOverlapsWithDownload"},
-	{"availability/votes_for_any_part", ceremonyDirectory + "availability.go", "a.isWhole(dealing)", "true", "ceremonysim.TestDealingThatNobodyHoldsWholeIsNotAgreed"},
+	{"availability/votes_for_any_part", ceremonyDirectory + "availability.go", "return a.isWhole(dealing)", "return true", "ceremonysim.TestDealingThatNobodyHoldsWholeIsNotAgreed"},
 	{"availability/follows_f_prevotes", "internal/protocol/agreement/agreement.go", "> members.GetFaultLimit() && !a.IsSupported", ">= members.GetFaultLimit() && !a.IsSupported", "ceremonysim.TestDealingThatNobodyHoldsWholeIsNotAgreed"},
 	{"availability/never_follows", ceremonyDirectory + "availability.go", " || a.isVouched[dealing.Hash]", "", "ceremony.TestPartsAreVotedForAfterFPlusOnePrevotes"},
 	{"availability/sends_no_bitmap", ceremonyDirectory + "outbox.go", "= o.prevotedDealers", "= nil", "ceremonysim.TestMemberWithoutDealingsCompletesTheFirstQuorum"},
