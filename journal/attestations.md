@@ -31,6 +31,9 @@ Only the chosen design was built. The other options were rejected on the argumen
 - The first version leased its collectors also while the mesh was held: 2,997 needless leases at 1,000 members.
 - A clock-paced epoch that a chain-paced one had already superseded changes no plan at its start. Only a node that was asked noticed, and
   answered 503 until the next change. The light clients' test found it. The machine now has its own timer for starts.
+- A review found that any leaked past key could store handovers to future epochs on every validator, and so occupy the keys of the true ones. A node now ignores
+  one that passes over an adopted epoch that has started there. Without "adopted", one seed in 100 lost a true handover. Refusing all epochs without an own key would have stopped the catch-up of a node whose chain node is behind.
+  The review also found that the start and the period were not compared with the own announcement.
 - 14 failing seeds of the first 8,000 were wrong assumptions of the simulator. In 13, members that never got the successor's announcement left less than
   `t`. In one, a node's only honest neighbour lacked the epoch. Both are assumptions of G13 now, and 8,000 seeds pass.
 

@@ -8,4 +8,5 @@ No test was removed, and no assertion weakened.
 | `meshservice.TestRouterDispatchesKnownPayloadsAndChargesOthers` | A further receiver and payload | The new frame |
 | `beacon`'s `weights_test.go` | Keyed fields in one literal | `Partial` has moved to `threshold`. |
 | Seeded bug `beacon/accepts_unverified_aggregate` | The same mutation in `threshold/aggregation.go` | The code has moved. |
+| `attestation.TestLeakedKeyCannotMakeTheActiveCommitteeSign` | Restores the forged handover from the disk, with the same assertion. | A node now ignores it when a peer sends it. |
 | `TestDevnetHandsOverWithUnevenWeightsAndFFaulty` | Also requires `handover_verified` | |

@@ -9,6 +9,7 @@ import (
 
 	bls "github.com/tuvara-chain/tuvara/beacon"
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/protocol/handover"
 	"github.com/tuvara-chain/tuvara/verifier"
 )
 
@@ -93,10 +94,10 @@ func NewMessageClaim(epoch, index uint64, hash chain.Hash) Claim {
 	return Claim{Key{KindMessage, epoch, index}, string(hash[:])}
 }
 
-func newHandoverClaim(previous uint64, next Epoch) Claim {
+func newHandoverClaim(previous uint64, identity Identity, next handover.Epoch) Claim {
 	// Encoding fails only for a type without a fixed size.
 	content, _ := binary.Append(nil, binary.BigEndian,
-		handoverContent{next.CeremonyID, next.GroupKey, next.Start.UnixNano(), next.Announcement.BeaconPeriod})
+		handoverContent{identity.CeremonyID, identity.GroupKey, next.Start.UnixNano(), chain.BeaconPeriod(next.BeaconPeriod)})
 	return Claim{Key{KindHandover, next.Number, previous}, string(content)}
 }
 

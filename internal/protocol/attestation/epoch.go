@@ -144,6 +144,21 @@ func (s succession) listPredecessors(index int) (predecessors []*epochState) {
 	return predecessors
 }
 
+// isOutdated reports whether a handover passes over an adopted epoch that has started here, to one that has not. Otherwise the leaked
+// key of any past committee could name future epochs, and occupy the keys of their true handovers on every validator.
+func (s succession) isOutdated(key Key) (passesOver bool) {
+	for _, e := range s.epochs {
+		hasStarted := e.HasStartedItself(s.now)
+		if hasStarted && e.Number == key.Epoch {
+			return false
+		}
+		if key.Index < e.Number && e.Number < key.Epoch {
+			passesOver = passesOver || s.getsHandover(e) || (hasStarted && !e.IsCancelled && !e.hasHandovers())
+		}
+	}
+	return passesOver
+}
+
 // listDueHandovers omits the epochs whose numbers contradict their order. Clients take a lower number for a replay, and a higher one
 // that precedes a started epoch never becomes active.
 func (s succession) listDueHandovers() (claims []Claim) {
@@ -157,7 +172,7 @@ func (s succession) listDueHandovers() (claims []Claim) {
 		for _, previous := range s.listPredecessors(index) {
 			hasGap := slices.ContainsFunc(held, func(key Key) bool { return key.Index > previous.Number && s.archive.isProven(key.Index) })
 			if previous.Number < next.Number && !hasGap {
-				claims = append(claims, newHandoverClaim(previous.Number, next.Epoch))
+				claims = append(claims, newHandoverClaim(previous.Number, next.Identity, next.PlannedEpoch.Epoch))
 			}
 		}
 	}

@@ -1,8 +1,8 @@
 package attestation
 
 import (
+	"cmp"
 	"maps"
-	"slices"
 	"time"
 
 	bls "github.com/tuvara-chain/tuvara/beacon"
@@ -145,15 +145,18 @@ func (m *Machine) newVerification(c candidate) *Job {
 // may have leaked. provenKey is zero if no handover has proven the previous epoch's key.
 func (c *Config) verifyHandover(received Attestation, provenKey chain.Point) verdict {
 	handover := received.ToHandover()
-	previousKey := c.LookUpEpoch(handover.PreviousEpoch).GroupKey
-	if previousKey == (chain.Point{}) {
-		previousKey = provenKey
-	}
+	previous, _ := c.LookUpEpoch(handover.PreviousEpoch)
+	previousKey := cmp.Or(previous.GroupKey, provenKey)
 	if previousKey == (chain.Point{}) {
 		return verdictUnknownKey
 	}
-	agreeing := []Identity{{}, {CeremonyID: handover.CeremonyID}, {handover.CeremonyID, handover.GroupKey}}
-	if !slices.Contains(agreeing, c.LookUpEpoch(handover.Epoch)) || c.VerifyHandover(handover, previousKey) != nil {
+	if own, announced := c.LookUpEpoch(handover.Epoch); own != (Identity{}) {
+		own.GroupKey = cmp.Or(own.GroupKey, handover.GroupKey)
+		if received.Claim != newHandoverClaim(handover.PreviousEpoch, own, announced) {
+			return verdictInvalid
+		}
+	}
+	if c.VerifyHandover(handover, previousKey) != nil {
 		return verdictInvalid
 	}
 	return verdictValid

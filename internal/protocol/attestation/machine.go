@@ -23,6 +23,7 @@ import (
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/committee"
 	"github.com/tuvara-chain/tuvara/internal/protocol/beacon"
+	"github.com/tuvara-chain/tuvara/internal/protocol/handover"
 	"github.com/tuvara-chain/tuvara/internal/timing"
 	"github.com/tuvara-chain/tuvara/verifier"
 )
@@ -36,8 +37,8 @@ type Config struct {
 	Rand *rand.Rand
 	// ListLinks must not block.
 	ListLinks func() []beacon.Link
-	// LookUpEpoch returns the zero Identity for an unknown epoch. Only jobs call it, so it may read the disk.
-	LookUpEpoch func(number uint64) Identity
+	// LookUpEpoch returns zero values for an unknown epoch. Only jobs call it, so it may read the disk.
+	LookUpEpoch func(number uint64) (Identity, handover.Epoch)
 	// VerifyHandover is [verifier.Handover.Verify] outside the simulator.
 	VerifyHandover func(verifier.Handover, chain.Point) error
 }
@@ -216,9 +217,11 @@ func (m *Machine) SetEpochs(now timing.Instant, epochs []Epoch) Output {
 	return m.HandleTimer(now)
 }
 
+func (m *Machine) getSuccession() succession { return succession{m.epochs, m.now.Wall, &m.archive} }
+
 // updateHandovers makes the pending handovers equal to the due ones that this node lacks.
 func (m *Machine) updateHandovers() {
-	due := succession{m.epochs, m.now.Wall, &m.archive}.listDueHandovers()
+	due := m.getSuccession().listDueHandovers()
 	m.pending.entries = slices.DeleteFunc(m.pending.entries, func(p *pending) bool { return p.Kind == KindHandover && !slices.Contains(due, p.Claim) })
 	// The plan does not change at the start of an epoch that a chain-paced one has already superseded.
 	m.nextStartAt.Stop()
@@ -337,8 +340,11 @@ func (m *Machine) handlePartial(from Route, partial Partial) {
 
 func (m *Machine) isNeeded(c candidate) bool {
 	e := m.findEpoch(c.Epoch)
-	isKept := c.Kind == KindHandover || (e != nil && e.KeepsMessages)
-	return isKept && !m.archive.containsKey(c.Key) && !m.excluded[exclusion{c.sender, c.GetSigningEpoch()}]
+	isAcceptable := e != nil && e.KeepsMessages
+	if c.Kind == KindHandover {
+		isAcceptable = !m.getSuccession().isOutdated(c.Key)
+	}
+	return isAcceptable && !m.archive.containsKey(c.Key) && !m.excluded[exclusion{c.sender, c.GetSigningEpoch()}]
 }
 
 // addAttestation also replaces a release of another message, because the chain has evidently released this one.

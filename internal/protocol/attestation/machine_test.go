@@ -40,19 +40,22 @@ func newTestMachine(epochs ...Epoch) *Machine {
 		Self: chain.ValidatorID{1}, Rand: rand.New(rand.NewPCG(1, 1)), ListLinks: func() []beacon.Link { return nil },
 		VerifyHandover: func(verifier.Handover, chain.Point) error { return nil },
 	})
-	m.LookUpEpoch = func(number uint64) Identity {
+	m.LookUpEpoch = func(number uint64) (Identity, handover.Epoch) {
 		if e := m.findEpoch(number); e != nil {
-			return e.Identity
+			return e.Identity, e.PlannedEpoch.Epoch
 		}
-		return Identity{}
+		return Identity{}, handover.Epoch{}
 	}
 	m.SetEpochs(timing.Instant{}, epochs)
 	return m
 }
 
 func receiveHandover(m *Machine, previous uint64, next Epoch) Output {
-	m.HandleFrame(timing.Instant{}, testPeer, Frame{Attestations: []Attestation{{newHandoverClaim(previous, next), bls.Signature{1}}}})
+	m.HandleFrame(timing.Instant{}, testPeer, Frame{Attestations: []Attestation{{newHandoverClaim(previous, next.Identity, next.Epoch), bls.Signature{1}}}})
 	job := m.TakeJob(timing.Instant{})
+	if job == nil {
+		return Output{}
+	}
 	job.Run()
 	return m.HandleJob(timing.Instant{}, job)
 }
@@ -71,9 +74,8 @@ func TestLeakedKeyCannotContradictTheOwnChainNode(t *testing.T) {
 
 func TestLeakedKeyCannotMakeTheActiveCommitteeSign(t *testing.T) {
 	m := newTestMachine(buildEpoch(1, true), buildEpoch(2, true), buildEpoch(3, false))
-	if output := receiveHandover(m, 1, buildEpoch(3, false)); len(output.Records) != 1 {
-		t.Fatalf("the output is %+v, expected a record", output)
-	}
+	m.RestoreRecord(timing.Instant{}, Attestation{newHandoverClaim(1, m.epochs[2].Identity, m.epochs[2].PlannedEpoch.Epoch), bls.Signature{1}})
+	m.updateHandovers()
 	if m.pending.findPending(Key{KindHandover, 3, 2}) != nil {
 		t.Error("the handover to epoch 3 is due, although that epoch has not started")
 	}
@@ -151,7 +153,7 @@ func FuzzFrame(f *testing.F) {
 	claim, keys := NewMessageClaim(1, 7, chain.Hash{1}), newRange(KindMessage, 1, math.MaxUint64)
 	for _, frame := range []Frame{
 		{Partial: &Partial{claim, make([]byte, bls.Uncompressed)}},
-		{Attestations: []Attestation{{claim, bls.Signature{1}}, {Claim: newHandoverClaim(1, buildEpoch(2, true))}}, IsSweepReply: true},
+		{Attestations: []Attestation{{claim, bls.Signature{1}}, {Claim: newHandoverClaim(1, Identity{}, handover.Epoch{Number: 2})}}, IsSweepReply: true},
 		{Inventories: []Inventory{{keys, []Key{claim.Key, {KindMessage, 2, 0}}}, {Range: Range{keys.Last, keys.First}}}, IsSweep: true},
 	} {
 		f.Add(wire.Marshal(frame.Encode()))
@@ -176,4 +178,28 @@ func FuzzFrame(f *testing.F) {
 			t.Fatalf("frame %+v is stored without a verification", frame)
 		}
 	})
+}
+
+// A stored handover suppresses the signing of its key, so one to a future epoch would end the succession for current clients.
+func TestLeakedKeyCannotPreemptLaterHandovers(t *testing.T) {
+	m := newTestMachine(buildEpoch(1, true), buildEpoch(2, true))
+	forged := buildEpoch(3, true)
+	forged.GroupKey[1]++
+	receiveHandover(m, 1, forged)
+	receiveHandover(m, 3, buildEpoch(4, true))
+	m.SetEpochs(timing.Instant{}, []Epoch{buildEpoch(1, true), buildEpoch(2, true), buildEpoch(3, true), buildEpoch(4, true)})
+	if m.pending.findPending(Key{KindHandover, 4, 3}) == nil {
+		t.Error("the handover from epoch 3 to 4 is not due")
+	}
+}
+
+func TestLeakedKeyCannotChangeStartOrPeriod(t *testing.T) {
+	otherStart, otherPeriod := buildEpoch(2, false), buildEpoch(2, false)
+	otherStart.Start = time.Unix(1, 0)
+	otherPeriod.BeaconPeriod = 1
+	for _, forged := range []Epoch{otherStart, otherPeriod} {
+		if output := receiveHandover(newTestMachine(buildEpoch(1, true), buildEpoch(2, false)), 1, forged); len(output.Records) > 0 {
+			t.Errorf("%+v is stored", output.Records[0].ToHandover())
+		}
+	}
 }

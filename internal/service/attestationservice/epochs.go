@@ -29,10 +29,10 @@ type epochLoader struct {
 }
 
 // lookUpEpoch treats an epoch that cannot be read as unknown.
-func (l *epochLoader) lookUpEpoch(number uint64) (identity attestation.Identity) {
+func (l *epochLoader) lookUpEpoch(number uint64) (identity attestation.Identity, announced handover.Epoch) {
 	record, err := l.config.Epochs.GetRecord(number)
 	if err != nil {
-		return identity
+		return identity, announced
 	}
 	identity.CeremonyID = record.CeremonyID
 	if record.HasKey() {
@@ -40,7 +40,7 @@ func (l *epochLoader) lookUpEpoch(number uint64) (identity attestation.Identity)
 			identity.GroupKey = certificate.GroupKey
 		}
 	}
-	return identity
+	return identity, record.Epoch
 }
 
 // refresh leaves out an epoch that cannot be read, until the next change.

@@ -221,7 +221,8 @@ func (s *Service) publishRecord(record attestation.Attestation) {
 		s.config.Logger.Info("handover is signed", "previous_epoch", handover.PreviousEpoch, "epoch", handover.Epoch)
 		s.config.Publish(api.Event{Kind: api.EventHandover, Handover: &handover})
 	default:
-		message := record.ToMessage(s.loader.lookUpEpoch(record.Epoch).CeremonyID)
+		identity, _ := s.loader.lookUpEpoch(record.Epoch)
+		message := record.ToMessage(identity.CeremonyID)
 		s.config.Publish(api.Event{Kind: api.EventMessage, Message: &message})
 	}
 }

@@ -187,7 +187,7 @@ func (p *process) after(delay time.Duration, run func()) *sim.Event {
 	})
 }
 
-func (p *process) lookUpEpoch(number uint64) (identity attestation.Identity) {
+func (p *process) lookUpEpoch(number uint64) (identity attestation.Identity, announced handover.Epoch) {
 	p.jobTime += lookupTime
 	if epoch, isKnown := p.epochs[number]; isKnown {
 		identity.CeremonyID = p.world.findEpoch(number).ceremonyID
@@ -195,7 +195,7 @@ func (p *process) lookUpEpoch(number uint64) (identity attestation.Identity) {
 			identity.GroupKey = p.world.findEpoch(number).groupKey
 		}
 	}
-	return identity
+	return identity, p.epochs[number]
 }
 
 func (p *process) setEpochs() {
