@@ -48,6 +48,9 @@ const (
 	idlePageInterval = 250 * time.Millisecond
 	pageTimeout      = 2 * time.Second
 
+	// A handover to an epoch that has not started here may pass over maxPassedEpochCount that have, but were never adopted.
+	maxPassedEpochCount = 16
+
 	maxInventoryCount = 2
 	maxInventorySize  = 1024
 	maxReplySize      = 64

@@ -146,17 +146,20 @@ func (s succession) listPredecessors(index int) (predecessors []*epochState) {
 
 // isOutdated reports whether a handover passes over an adopted epoch that has started here, to one that has not. Otherwise the leaked
 // key of any past committee could name future epochs, and occupy the keys of their true handovers on every validator.
-func (s succession) isOutdated(key Key) (passesOver bool) {
+// Before the plan is loaded, every handover may do so.
+func (s succession) isOutdated(key Key) bool {
+	passedCount, passesAdopted := 0, false
 	for _, e := range s.epochs {
-		hasStarted := e.HasStartedItself(s.now)
-		if hasStarted && e.Number == key.Epoch {
+		switch {
+		case !e.HasStartedItself(s.now):
+		case e.Number == key.Epoch:
 			return false
-		}
-		if key.Index < e.Number && e.Number < key.Epoch {
-			passesOver = passesOver || s.getsHandover(e) || (hasStarted && !e.IsCancelled && !e.hasHandovers())
+		case key.Index < e.Number && e.Number < key.Epoch && !e.IsCancelled:
+			passedCount++
+			passesAdopted = passesAdopted || s.getsHandover(e) || !e.hasHandovers()
 		}
 	}
-	return passesOver
+	return passesAdopted || passedCount > maxPassedEpochCount || len(s.epochs) == 0
 }
 
 // listDueHandovers omits the epochs whose numbers contradict their order. Clients take a lower number for a replay, and a higher one

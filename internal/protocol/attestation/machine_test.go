@@ -203,3 +203,18 @@ func TestLeakedKeyCannotChangeStartOrPeriod(t *testing.T) {
 		}
 	}
 }
+
+func TestLeakedKeyNamesNoFutureEpochWithoutAnAdoptedOne(t *testing.T) {
+	var unadopted []Epoch
+	for number := range uint64(maxPassedEpochCount + 2) {
+		unadopted = append(unadopted, buildEpoch(number+1, false))
+		unadopted[number].BeaconPeriod, unadopted[number].Start = time.Second, time.Time{}.Add(-time.Second)
+	}
+	for name, epochs := range map[string][]Epoch{"before the plan is loaded": nil, "if no certificate is included": unadopted} {
+		m := newTestMachine(epochs...)
+		m.archive.provenKeys[1] = chain.Point{1}
+		if output := receiveHandover(m, 1, buildEpoch(100, true)); len(output.Records) > 0 {
+			t.Errorf("%s, the handover from epoch 1 to 100 is stored", name)
+		}
+	}
+}
