@@ -3,7 +3,6 @@ package diskio
 import (
 	"errors"
 	"os"
-	"sync"
 	"syscall"
 	"unsafe"
 )
@@ -11,21 +10,30 @@ import (
 // PageSize is the unit of WritePages, in bytes.
 const PageSize = 4096
 
-// pageBuffer takes one write to the device. A larger one saves no CPU time.
-type pageBuffer = [512 << 10]byte
+// maxWriteSize is that of one write to the device. A larger one saves no CPU time.
+const maxWriteSize = 512 << 10
 
-// pageBufferPool holds aligned buffers.
-var pageBufferPool = sync.Pool{New: func() any {
-	memory := make([]byte, len(pageBuffer{})+PageSize)
-	return (*pageBuffer)(memory[-uintptr(unsafe.Pointer(&memory[0]))%PageSize:])
-}}
+// AlignToPage rounds size up to whole pages.
+func AlignToPage[Size int | int64](size Size) Size {
+	return (size + PageSize - 1) / PageSize * PageSize
+}
+
+// allocateBuffer returns aligned pages for one write of parts.
+func allocateBuffer(parts [][]byte) []byte {
+	size := 0
+	for _, part := range parts {
+		size += len(part)
+	}
+	size = min(AlignToPage(size), maxWriteSize)
+	memory := make([]byte, size+PageSize)
+	return memory[-uintptr(unsafe.Pointer(&memory[0]))%PageSize:][:size]
+}
 
 // WritePages writes the concatenated parts, and zeros up to the end of a page, at offset, which must start a page. It does not
 // sync. It bypasses the page cache where it can, because filling that takes more CPU time than the rest of a write. Nothing else
 // may use the descriptor meanwhile.
 func WritePages(file *os.File, offset int64, parts [][]byte) error {
-	buffer, _ := pageBufferPool.Get().(*pageBuffer)
-	defer pageBufferPool.Put(buffer)
+	buffer := allocateBuffer(parts)
 	restoreCaching := disableCaching(file)
 	defer restoreCaching()
 	writeBuffer := func(size int) error {
@@ -52,7 +60,6 @@ func WritePages(file *os.File, offset int64, parts [][]byte) error {
 			size += count
 		}
 	}
-	alignedSize := (size + PageSize - 1) / PageSize * PageSize
-	clear(buffer[size:alignedSize])
-	return writeBuffer(alignedSize)
+	clear(buffer[size:AlignToPage(size)])
+	return writeBuffer(AlignToPage(size))
 }

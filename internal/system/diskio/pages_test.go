@@ -17,9 +17,8 @@ func TestWrittenPagesAreReadBackWithZeroPadding(t *testing.T) {
 	file, err := OpenPrivate(path, os.O_RDWR|os.O_CREATE)
 	require.NoError(t, err)
 	defer file.Close()
-	const bufferSize = len(pageBuffer{})
 	var expected []byte
-	for round, sizes := range [][]int{{bufferSize}, {1}, {PageSize - 1, 0, 1}, {bufferSize - 1, 2}, {7, 2*bufferSize + 100, 5000}, {3}} {
+	for round, sizes := range [][]int{{maxWriteSize}, {1}, {PageSize - 1, 0, 1}, {maxWriteSize - 1, 2}, {7, 2*maxWriteSize + 100, 5000}, {3}} {
 		var parts [][]byte
 		for _, size := range sizes {
 			part := make([]byte, size)

@@ -18,7 +18,7 @@ import (
 const (
 	defaultGCPercent = 100
 	// minHeadroom is the live heap up to which the garbage collector keeps its default pace.
-	minHeadroom = 12 << 20
+	minHeadroom = 10 << 20
 )
 
 var (

@@ -13,7 +13,7 @@ func TestHeadroomFollowsTheScannedSize(t *testing.T) {
 	for _, test := range []struct {
 		liveMiB, scannedMiB, reservedMiB uint64
 		expectedPercent                  int
-	}{{0, 0, 0, 100}, {4, 2, 0, 100}, {4, 2, 2, 150}, {120, 20, 0, 10}, {120, 60, 0, 25}, {120, 400, 0, 100}, {32, 20, 68, 250}} {
+	}{{0, 0, 0, 100}, {4, 2, 0, 100}, {4, 2, 2, 150}, {100, 10, 0, 10}, {120, 60, 0, 25}, {120, 400, 0, 100}, {32, 20, 70, 250}} {
 		if percent := computeGCPercent(test.liveMiB<<20, test.scannedMiB<<20, test.reservedMiB<<20); percent != test.expectedPercent {
 			t.Errorf("%+v: the percentage is %d", test, percent)
 		}

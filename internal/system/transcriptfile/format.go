@@ -37,8 +37,6 @@ func (id ID) computeChecksum(offset int64, data []byte) uint32 {
 	return crc32.Update(crc32.Checksum(byteOrder.AppendUint64(id[:], uint64(offset)), checksumTable), checksumTable, data)
 }
 
-func alignToPage(size int64) int64 { return (size + pageSize - 1) / pageSize * pageSize }
-
 // openFile encodes and decodes the parts of a file.
 type openFile struct {
 	*os.File
@@ -106,7 +104,7 @@ func (f openFile) writeCommit(offset int64, records []Record) (extent, error) {
 	byteOrder.PutUint32(index[checksumSize:], uint32(len(index)))
 	byteOrder.PutUint32(index, f.id.computeChecksum(offset, index[checksumSize:]))
 	size := int64(len(index)) + written.detachedSize
-	written.end = offset + alignToPage(size)
+	written.end = offset + diskio.AlignToPage(size)
 	return written, diskio.WritePages(f.File, offset, slices.Insert(detached, 0, index))
 }
 
@@ -150,7 +148,7 @@ func (f openFile) readIndex(offset, limit int64) (entries []entry, _ extent, _ e
 		}
 		entries = append(entries, decoded)
 	}
-	read.end = offset + alignToPage(size+read.detachedSize)
+	read.end = offset + diskio.AlignToPage(size+read.detachedSize)
 	return entries, read, nil
 }
 
