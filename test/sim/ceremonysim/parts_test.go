@@ -143,3 +143,27 @@ func TestTooFewHoldersOnlyDelayTheKey(t *testing.T) {
 		return s.violation
 	})
 }
+
+// The quorum needs a member that has no link to a holder. Its peers can vote with their parts, but must also pass the dealings on.
+func TestMembersWithPartsServeMemberWithoutLinkToHolders(t *testing.T) {
+	const holderCount = 5
+	sim.RunSeeds(t, sim.SeedRange{Count: 2}, func(seed uint64, counters sim.Counters) error {
+		s := newPartsSimulation(seed, holderCount, counters)
+		for _, n := range s.nodes[holderCount:] {
+			// A restart resets the penalties that the dropped remainders have given the holders.
+			s.At(n.partsEnd, func() { n.restartAfter(0) })
+		}
+		for _, n := range s.nodes[holderCount : holderCount+s.faultLimit] {
+			n.takeOffline()
+		}
+		remote := s.getNode(s.memberCount)
+		remote.losesParts = true
+		s.runUntil(ceremonyStart.Add(partsOnlyTime/2), func() bool { return false })
+		for _, n := range s.nodes[:holderCount] {
+			s.network.BlockLink(n.address, remote.address)
+			s.network.BlockLink(remote.address, n.address)
+		}
+		s.requireState("key", api.StateSucceeded, ceremonyStart.Add(2*partsOnlyTime))
+		return s.violation
+	})
+}
