@@ -50,7 +50,7 @@ func (a *availability) isAvailable(dealing *Message) bool {
 
 // deferRemainder leaves the rest of a dealing for after the certificate, if this member can vote without it.
 func (a *availability) deferRemainder(dealing *Message) {
-	if !a.isWhole(dealing) && a.isVouched[dealing.Hash] {
+	if dealing.Form == FormPart && a.isVouched[dealing.Hash] {
 		a.bodies.DeferRemainder(dealing.Author)
 	}
 }

@@ -21,8 +21,9 @@ const (
 	maxTimeoutStretch = 4
 	// A request by dealer takes at most the window divided by minRequestCount, which keeps bursts short. It has room for two parts.
 	minRequestCount = 8
-	// minLagCount keeps the first few dealings from showing that this member lags.
-	minLagCount = 16
+	// This member lags if laggingDeliveryCount sources in a row are far ahead, and by at least minLagCount dealings. A single
+	// one may lie.
+	laggingDeliveryCount, minLagCount = 4, 16
 )
 
 // downloader requests the missing dealings under one window. Each source has at most one request.
@@ -41,6 +42,8 @@ type downloader struct {
 	progressAt, checkedAt time.Duration
 	// lastDeliveredSentAt is when the latest of the delivered requests was sent.
 	lastDeliveredSentAt time.Duration
+	// laggingCount is the number of deliveries in a row from sources that were far ahead.
+	laggingCount int
 	// admittedCount is the number of dealings that the current event has added.
 	admittedCount int
 }
@@ -157,6 +160,7 @@ func (d *downloader) recordDelivery(p *peer, size int) {
 	d.setPenalty(p, 0)
 	d.candidates.latencies.add(p.lastLatency)
 	if p.step == sourceRequested {
+		d.window.isBackground = p.request.form == FormRemainder && d.hasPauseEnded
 		d.window.adjust(size, p.lastLatency)
 	}
 	if p.request.dealers != nil {
@@ -168,8 +172,14 @@ func (d *downloader) recordDelivery(p *peer, size int) {
 // updatePhase turns to parts when this member's link is full, and its sources hold over twice as many dealings. Those then vote
 // long before it has every body, and it can follow them. A shortage that slows all members changes nothing.
 func (d *downloader) updatePhase(source *peer) {
-	canSwitch := d.phase == fetchingWholes && d.AcceptsParts && !d.isPushCommittee()
-	if canSwitch && d.window.isCongested() && source.held.countDifference(d.held) >= d.heldCount+minLagCount {
+	if d.phase != fetchingWholes || !d.AcceptsParts || d.isPushCommittee() {
+		return
+	}
+	d.laggingCount++
+	if !d.window.isCongested() || source.held.countDifference(d.held) < d.heldCount+minLagCount {
+		d.laggingCount = 0
+	}
+	if d.laggingCount == laggingDeliveryCount {
 		d.setPhase(fetchingParts)
 	}
 }

@@ -622,6 +622,24 @@ func TestDeferredRemaindersWaitForTheVotesButNotForEver(t *testing.T) {
 	}
 }
 
+func TestRemaindersAfterTheVotesKeepAShorterQueue(t *testing.T) {
+	for _, hasVoted := range []bool{false, true} {
+		f := newFixture(t, pullMemberCount, func(config *Config) { config.AcceptsParts = true })
+		f.queueDelay = targetQueueDelay * 3 / 4
+		for _, dealer := range listRange(101, pullMemberCount) {
+			f.runEvent(func() { f.AddPart(dealer) })
+		}
+		if hasVoted {
+			f.runEvent(f.ResumeRemainders)
+		}
+		f.announceAll(100)
+		f.answerAll(f.deliver)
+		if size := f.downloader.window.size; (size < initialWindowSize) != hasVoted {
+			t.Errorf("the window has %d bytes with hasVoted %v, expected it to shrink only after the votes", size, hasVoted)
+		}
+	}
+}
+
 func TestUnaskedPartDoesNotTurnMemberToParts(t *testing.T) {
 	f := newFixture(t, pullMemberCount, func(config *Config) { config.AcceptsParts = true })
 	f.runEvent(func() { f.AddPart(9) })

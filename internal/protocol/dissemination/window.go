@@ -60,6 +60,8 @@ func (r *sampleRing) getRanked(rank int) time.Duration {
 type window struct {
 	size, usedSize, minSize int
 	queueDelays             sampleRing
+	// isBackground keeps the shortest queue, so members behind the same link that still lack their keys get most of it.
+	isBackground bool
 }
 
 func newWindow(dealingSize int) window {
@@ -80,12 +82,20 @@ func (w *window) adjust(size int, latency time.Duration) {
 	queueDelay := w.getQueueDelay()
 	change := size
 	if queueDelay > idleQueueDelay {
-		change = int(int64(size) * int64(max(targetQueueDelay-queueDelay, -typicalLatency/2)) / int64(typicalLatency))
+		change = int(int64(size) * int64(max(w.computeTarget()-queueDelay, -typicalLatency/2)) / int64(typicalLatency))
 	}
 	// A late transfer bounds the queue even if peers report false delays.
 	if change < 0 || (2*w.usedSize >= w.size && latency < computeTransferTimeout(size)) {
 		w.resize(change)
 	}
+}
+
+// computeTarget lets a smaller window keep a longer queue, so that members behind one link converge to equal shares.
+func (w *window) computeTarget() time.Duration {
+	if w.isBackground {
+		return targetQueueDelay / 2
+	}
+	return targetQueueDelay/2 + targetQueueDelay*initialWindowSize/time.Duration(initialWindowSize+w.size)
 }
 
 func (w *window) resize(change int) { w.size = max(w.size+change, w.minSize) }

@@ -88,22 +88,33 @@ func (s *simulation) listAvailable() (dealers []int) {
 	return dealers
 }
 
-// isHeldByAll reports whether each live member has dealt, and holds each available dealing in one of the forms that isHeld accepts.
-func (s *simulation) isHeldByAll(isHeld func(m *member, dealer int) bool) bool {
+// countHolders returns how many live members have dealt, and hold each available dealing in a form that isHeld accepts.
+func (s *simulation) countHolders(isHeld func(m *member, dealer int) bool) (count int) {
 	available := s.listAvailable()
-	return !slices.ContainsFunc(s.listLive(), func(m *member) bool {
-		return !m.held[m.position] || slices.ContainsFunc(available, func(dealer int) bool { return !isHeld(m, dealer) })
-	})
+	for _, m := range s.listLive() {
+		if m.held[m.position] && !slices.ContainsFunc(available, func(dealer int) bool { return !isHeld(m, dealer) }) {
+			count++
+		}
+	}
+	return count
 }
 
-// finishVotes stands for the agreements and the certificate, which take no time here.
-func (s *simulation) finishVotes() {
-	for _, m := range s.members {
-		m.queueEvent(func() {
-			m.exchange.StopOffers()
-			m.exchange.ResumeRemainders()
-		})
+// scheduleCertificate stands for the votes. They start when a quorum can use every dealing.
+func (s *simulation) scheduleCertificate() (isScheduled bool) {
+	const votingTime = 800 * time.Millisecond
+	canUse := func(m *member, dealer int) bool { return m.held[dealer] || m.hasPart[dealer] }
+	if s.countHolders(canUse) < s.memberCount-(s.memberCount-1)/3 || slices.ContainsFunc(s.listLive(), func(m *member) bool { return !m.held[m.position] }) {
+		return false
 	}
+	s.After(votingTime, func() {
+		for _, m := range s.members {
+			m.queueEvent(func() {
+				m.exchange.StopOffers()
+				m.exchange.ResumeRemainders()
+			})
+		}
+	})
+	return true
 }
 
 // samples is sorted when it is read.
@@ -137,6 +148,7 @@ func (s *simulation) run() (r result) {
 	for _, m := range s.members {
 		m.frameCount = 0
 	}
+	isCertified := false
 	for !r.isComplete && s.Elapsed() < startTime+timeLimit {
 		for range stepsPerCheck {
 			s.RunFor(step)
@@ -147,10 +159,8 @@ func (s *simulation) run() (r result) {
 				}
 			}
 		}
-		if s.isHeldByAll(func(m *member, dealer int) bool { return m.held[dealer] || m.hasPart[dealer] }) {
-			s.finishVotes()
-			r.isComplete = s.isHeldByAll(func(m *member, dealer int) bool { return m.held[dealer] })
-		}
+		isCertified = isCertified || s.scheduleCertificate()
+		r.isComplete = s.countHolders(func(m *member, dealer int) bool { return m.held[dealer] }) == len(s.listLive())
 		if *traceFlag {
 			s.recordDownloads()
 		}
