@@ -87,4 +87,4 @@ what it lacked. No connection timed out in a run without a burn, and round 0 dec
 - **The longest run at 1,000 is lost.** It had three handovers without a fault, a stop, a killed region and a power loss at b4ad0b1b, and cost 125 core-hours. Its records and logs exceeded what I could copy, and I released the machines
   before I looked. The repetition had time for only two handovers, so a region's loss is not measured, and the stop only at 3553d582.
 - The adoption delays at 512 came from the earlier run, and were too short for a cluster with slower machines. Late members then carried their work into the next epoch.
-- In the last run the first epoch's mesh was not complete before its adoption, on any member. That is not traced.
+- In the last run the first epoch's mesh was not complete before its adoption, on any member. [The dial budget was empty](restart-cost.md#the-lead-time).

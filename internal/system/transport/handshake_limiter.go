@@ -11,7 +11,7 @@ type handshakeLimiter struct {
 }
 
 func newHandshakeLimiter() handshakeLimiter {
-	// The kernel shares a core between threads. With one slot, a busy member connects too late; see journal/restart-cost.md.
+	// The further slot gives the mesh a larger share of a busy core, at the expense of rounds; see journal/restart-cost.md.
 	slotCount := min(runtime.NumCPU(), runtime.GOMAXPROCS(0)) + 1
 	return handshakeLimiter{starting: make(chan struct{}, 1), running: make(chan struct{}, slotCount)}
 }
