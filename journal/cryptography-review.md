@@ -1,7 +1,7 @@
 # Review of the new cryptography
 
 This review is model-made: by a model that wrote none of the code, and no audit. It covers what `dkg`, `beacon`, `internal/curve` and `internal/dkg`
-gained between commits 32be1b4 and b0a0f25, built with Go 1.27.3. A [second review](#second-review-version-3-in-the-protocol) covers the later changes.
+gained between commits 32be1b4 and b0a0f25, built with Go 1.27.3. A [second](#second-review-version-3-in-the-protocol) and a [third review](#third-review-before-the-freeze) cover the later changes.
 
 **Result.** I found no wrong result, no forgery and no leak of a secret. The findings are two gaps in the tests, one unstated precondition, and three
 properties that a caller must know. No product code changed.
@@ -123,3 +123,61 @@ authority of a chain without `x/gov`, and the Go version that v0.55.2 needs.
 - The AVX2 code assumes the default rounding mode, which only foreign code in the process can change.
 - Malicious proposals ran only against applications in one process, without CometBFT. The trial did not use v0.53 or an upgrade. I did not repeat the check under Valgrind, and did not review the transcript files' durability, the sync by bitmaps, or the transport.
 - `spec/follow.pml` has one round and equal weights, and no bitmaps.
+
+## Third review: before the freeze
+
+This review is model-made too, and no audit. The reviewer wrote none of the code, except the fixes that the table marks as its own; nobody else has reviewed those.
+It covers cryptography, signed bytes, and voting and signing rules from 3553d582 to **a61424d0**.
+
+**Result.** No finding is open. No fix changed a signed byte. I found no forgery, no leak of a secret, no way to two keys, and no way for `f` members to disqualify an honest dealer or to keep a member from its share.
+
+| | Finding | Test that failed before | State |
+|---|---|---|---|
+| 11 | `t` shares of any past committee and one gossip link could end the succession for all current clients. Validators stored its handovers to future epochs for ever, and a stored handover keeps members from signing the true one. It could also fill their disks | `TestLeakedKeyCannotPreemptLaterHandovers` | Fixed by the author in ea19e271 |
+| 12 | That fix needed an adopted epoch in the plan. It did not apply between a start and the first plan, nor on a chain that includes no certificates | `TestLeakedKeyNamesNoFutureEpochWithoutAnAdoptedOne` | Own fix, b651b888 |
+| 13 | Validators accepted such a handover with a wrong start or period. A period of 1 ns made their whole list undecodable | `TestLeakedKeyCannotChangeStartOrPeriod`; `TestHandoverWithInvalidPeriodIsRefused` | ea19e271; own fix in `verifier`, d0f59a3e |
+| 14 | The three clients tested for a conflict before the succession window. So an expired committee could make a follower take its honest upstreams for invalid, and answer 503. The follower also remembered expired handovers without a bound | `TestOldCommitteeCannotMakeAnUpstreamInvalid`; a new vector | Own fix, d0f59a3e |
+| 15 | In unpacking, a denominator of 0 spoiled one lane with AVX, and all triples without. A dealer could sign a header that an honest sender packs, and that a receiver with another processor refuses as that sender's fault | `TestUnpackingIsTheSameInBothForms` | Own fix, 0911fbd2 |
+| 16 | The manual said that an epoch that is cancelled before its start gets no handover. If it is clock-paced and included, one honest member that learns of the cancellation late completes one with `f` malicious members. The model never asserted the claim. `chainstate` cancels no adopted epoch | None: found by reading | The manual states it |
+
+### What I checked
+
+| Subject | Argument | Experiment |
+|---|---|---|
+| Proofs and keys in lockstep | They share only inversions, and no random weight, so each verdict is exact and the bound 2^-40 is unchanged. A zero denominator moves the whole addition to the complete formulas. A decoder's error leaves the identity, so no point off the curve enters a batch | 11,791 dealings of up to 39 members, with invalid keys, torsion and flipped bits, against 3553d582: equal bytes, 11,624 equal verdicts of batches and single checks, and 23,248 equal judgements. With IFMA, AVX2 and `purego`. `TestChosenPointsChangeNoOtherVerdictOfTheirBatch` is new, and fails if the lanes ignore a zero denominator |
+| Secrets | The shared inversion of Diffie-Hellman values is the constant-time one. Only public keys enter the lanes | `.ci/steps/56-portable-arithmetic`, with Valgrind |
+| Ed25519 | The formulas are those of RFC 8032, and complete. The integers and the comparison of encodings are unchanged | The test of all small-order and non-canonical encodings; 346,344 random signatures, a third of them altered: all verdicts are those of `crypto/ed25519` |
+| Hash to the curve | It is section 6.6.2 of RFC 9380, with its exceptional case. Every hashed message is public | The RFC's five vectors for G2, from gnark-crypto's copy; 35,894 random messages against the library's map |
+| No wait for reports | If one honest voter of a quorum held `q` valid reports, or else each held its own, `t` honest members have valid shares of each qualified dealing. Only a complaint makes an entry valid. The model changed in the same commit as the code, and both limit the early vote to round 0 | `spec/values.pml` and its mutations. Whether a member waits depends on its workers, but the simulator gives all the same number. With a random half waiting, 600 new seeds of the random scenarios passed, and `TestSearch` stayed within G12 |
+| Readiness, lottery fetches, remainders | They change when a member votes or fetches, not for what. The pause of remainders still ends after 5 s | The 23 seeded bugs of readiness, availability, the winner's fetch, aggregation and attestations are detected |
+| Handovers and messages | The bytes are the specified ones. Their lengths 123 and 90 differ from 32 and 47. The ceremony ID binds chain and epoch. No frame makes a claim due. One guard requires the synced release, which a restart restores | `spec/attestation.pml` and its mutations; 1,501 seeds of `attestationsim` |
+| Clients | Each checks the subgroup, the identity and the one encoding, so a round has one randomness. TypeScript's weights are secret and have 64 bits, and a key of a batch is trusted only after its own handover. Without a key, a relayer can add only true epochs, so it cannot push the newest out of the window | The vectors in Go, Node.js, Chromium and the EVM |
+| Follower | Every reply is verified or derived from signed fields. An announcement is validated before its hash is compared, so it has no field that the hash omits | Its tests with altered replies |
+| Direct I/O | The sync follows the write as before, and the head follows the sync. A start syncs before it reads. A stale cached page fails its checksum, and the repair drops the cache first | `test/powerloss` on ext4; the tests of `transcriptfile` and `diskio` on tmpfs, and on ramfs, which refuses `O_DIRECT` |
+
+### Limits that remain
+
+- A validator that is behind trusts its last active key, and can store a forgery under it. Past keys can also name unused epoch numbers between old epochs, which current clients ignore.
+- `t` shares of any of the last 16 committees deceive a client, and can then expire the true epochs. Sixteen consecutive epochs that start and are then cancelled would expire their common predecessor too.
+- One message per index holds for one data directory, until the epoch's messages are pruned. Beyond that it rests on the chain's finality.
+- G12's probabilities now exclude a voter that lacks over 500 kB of withheld dealings at a lottery. That is `f` dealings at about 150 members, and no larger committee than 300 was [simulated](silent-voters.md).
+  `TestWorstPlansStayWithinLimits` has no limit for version 3, and fails if that version is forced, although G12's bound holds.
+- Nothing ran on Arm, XFS, Btrfs or ZFS. I did not review the transport, and of the backup only its design.
+
+### Changed tests
+
+I read every changed or removed line of the tests from b7c8c32d on, except `test/malicious`. The entries of [attestations](replaced-tests/attestations.md), [follower](replaced-tests/follower.md), [pacing](replaced-tests/pacing.md),
+[reports](replaced-tests/reports.md) and [transport](replaced-tests/transport.md) are as strict as before, or follow a replaced rule. `TestAdoptedReportWithoutItsComplaintAllowsNoPrevote` still fails with finding 7 planted.
+These changes were in no list:
+
+| Change | Judgement |
+|---|---|
+| `TestOnlyLastDealingsOnIdleLinkAreHedged` became `TestIdleMemberHedgesOneRequestInEachCheck`. Seven further tests of the exchange expect the new hedges, timeouts and 32 announcements | They follow replaced rules, and still assert exact requests. A silent source is now asked seven times in a minute instead of four. |
+| `TestRemaindersWaitForTheVotesButNotForEver` became `TestDeferredRemaindersWaitForTheVotesButNotForEver` | It keeps the assertion of finding 8, and adds one. |
+| `disseminationsim` resumes remainders at a simulated certificate | It follows the new rule. Its limits are unchanged. |
+| `TestHeapGrowthFollowsTheScannedSize` and `TestEachCollectionUpdatesTheTarget` moved to `heaptarget` under new names | New expectations for the new formula, and one more assertion. |
+| `TestBatchFrameDecodesToItsMessages` ignores the order of fields | Right: no signature or hash covers that encoding. It now requires that no body is copied. |
+| `TestKeyDecodersAcceptOnlyNonIdentitySubgroupPoints` calls `NewPublicKey` | The deleted decoder was that call after `DecodeCurvePoint`, which has its own tests. |
+| `TestHolderWithDamagedDealingsListsItsEvidence` | Stricter: it was an expected failure. |
+| `TestLeakedKeyCannotMakeTheActiveCommitteeSign` restores its handover from the disk | The same assertion; the fix of finding 11 refuses that handover from a peer. |
+| `test/promises` allows the condition `address_partly_unreachable` | A new code, with the causes of the allowed `address_unreachable`. |

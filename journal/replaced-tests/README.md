@@ -100,3 +100,5 @@ These changes were in no list.
 
 A second model read the later change of `TestHonestProcessesAgreeOnKey` (2b11f3fd, f35a0586). That test failed because two strategies never reached a lottery. Its setup and timing changed, and it still
 requires one key on all honest nodes, and that each strategy has acted.
+
+The lists after b7c8c32d are checked in the [third review of the cryptography](../cryptography-review.md#changed-tests).
