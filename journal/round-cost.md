@@ -20,13 +20,16 @@ A profile of 42 nodes on two cores gave 5.0 ms: verification 1.3, signing 0.7, h
 
 | Change | Its own gain | Verdict |
 |---|---|---|
-| No spare processors on one core, from 3 s into the verification | 5.7 to 4.5 ms and 76 to 40 context switches, for 30 nodes on one core, in one run each of a build with cgo | Chosen |
+| No spare processors on one core, from 3 s into the verification | 6.0, 6.5 and 5.4 ms became 4.9, 4.8 and 5.1, and 53 context switches 31, for 12 burning members with a core each. Rounds took as long. | Chosen |
 | Square roots in the base field for the hash to the curve | A signature 0.63 to 0.50 ms, and 16 backfilled rounds 7.9 to 5.6, the best of three | Chosen |
 | The collector's buckets in lanes, `bench/beacondesigns/lanes.patch` | 52, 172 and 334 shares: 2.5, 8.6 and 14.1 ms became 3.2, 5.2 and 9.3 with IFMA, and 5.0, 8.3 and 16.1 with AVX2 | Rejected: 0.13 ms for the mean member, on some processors, for 140 lines |
 | Time slices of 0.1 ms for the node's threads, by `sched_setattr` | None: collected rounds in a ceremony of 1,000 took 128 ms instead of 104, in one run each | Rejected |
 | Regional collectors drawn by member | 2 ms at weight 7, by arithmetic | Rejected: a quarter of the stake can be half of the members |
 
 I expected a factor of three from the lanes. But each addition must first move both points into a lane and one back, and the sums of the buckets stay scalar.
+
+With these changes and the new pauses, at 13ff4592, the cores were no longer idle during the burn. The median member was still 16 s above its floor in the handover, and 7.5 s in the first epoch.
+For the faster half, the node used 4.8 s beside its burn, of which 1.5 s is there without rounds too. Tunnels, the recorder and the leaving member used 8 s of the same core.
 
 What stands in the way: about 50 frames per round and member, each a system call and a wakeup, and the cryptography. No remaining item is above a quarter of the cost.
 
@@ -52,9 +55,15 @@ Among the hosts with little steal time:
 
 So at 512 the miss is the hypervisor's. The report gives each window with and without such hosts.
 
+With that limit and a cheaper ceremony, at 93137d04, rounds in the ceremony of 1,000 took 149 / 468 ms. Its lead time still had 106 / 748, and 450 / 950 in its second second. No fallback multiplied the work: a member sent 4 requests.
+The late rounds come by host: all 11 nodes of one are late together, also the leaving members, while a quarter of their cores' time is idle. About two cores of each host then run neither node. That points to the host's tunnel, which
+carries the handshakes of 5,000 connections, or to its recorder. The records cannot separate the two.
+
 ## The example chain
 
 Its p99 was 96 to 135 ms against a target of 100. I blamed the chain node's commit, but the release precedes that. All six values above 85 ms in one run were round 6 of their epoch: the block with the
 share proofs, whose execution took 45 to 67 ms before the release. The earlier blocks fix a block's round, so `Driver.ReleaseBlock` releases it before the execution. If that block then replaces a lost committee, the old round
 is public and unused, like those of the earlier blocks. The checker of `chainstate` now records every release that early.
+On idle cores, alternating with the release, the p99 is now 64 to 71 ms. On four cores of a busy machine it was 75, 72 and, beside a build, 127.
+With protocol version 2 it was 108 to 111 there. Two of its seven proposers are no members, and a value needs two hops of 40 ms to reach them.
 The Cosmos module does not call it: with optimistic execution, a block has usually run when it becomes final.
