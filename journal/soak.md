@@ -81,3 +81,23 @@ Memory rose by 0.3 MiB in each of the last two windows of five minutes. All 25 e
 
 The first run had three cores, and a disk that other jobs saturated. It verified everything too, with 31 to 38 MiB, but its latency was not flat. In five ceremonies the members waited
 for the disk for 33 to 69% of the time, and their keys came 40 to 120 s after the adoption. The rounds of that time were up to 12 minutes late, probably because backfill gets only 1% of a core that is never idle.
+
+## Beyond the retention
+
+I suspected a leak behind those 2 MiB. 13 nodes ran 104 handovers in 16 minutes, with a sample of every 4 kB in the heap profile. The mean live heap of 20 profiles was 3,533 kB around epoch 44, and 3,576 kB
+48 epochs and 4,300 rounds later. No call site grew by more than 12 kB, so nothing needed a fix. But the profiler's own tables grew by 1.9 MB.
+
+So in the next half hour, with 60 handovers, every second node ran with `GODEBUG=memprofilerate=0`. MiB, as means over 13 nodes that never restart:
+
+| Minutes | 0 to 5 | 5 to 10 | 10 to 15 | 15 to 20 | 20 to 25 | 25 to 30 |
+|---|---|---|---|---|---|---|
+| Anonymous memory | 14.6 | 16.6 | 17.3 | 17.8 | 18.0 | 18.3 |
+| The same without the profiler | 13.9 | 15.1 | 15.7 | 16.1 | 16.3 | 16.4 |
+| The garbage collector's goal, four of the latter | 5.9 | 6.6 | 7.1 | 7.3 | 7.3 | 7.3 |
+| The mapped database | 0.22 | 0.36 | 0.49 | 0.63 | 0.76 | 0.88 |
+
+The heap grows until 28 epochs are retained, in minute 14. The profiler touches its hash table of 1.4 MB page by page, and adds a record for each new stack. The database keeps 13 kB per epoch by design, in pages that
+the kernel can reclaim. The last 0.15 MiB per window is not in the live heap; I attribute it to the runtime's high-water marks, without a trace.
+
+That run failed 10 checks, for 6 rounds. A node sends no event for a round that it stores just before a kill, and the run read such rounds only at its end, when they were pruned. The limit of 24 handovers,
+which I had raised, existed for that. A run now reads them 24 epochs later.

@@ -18,7 +18,7 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/testnet/observer"
 )
 
-// MaxHandoverCount lets a soak test outlast --retain-epochs. A node that has pruned a round without its event fails the final check.
+// MaxHandoverCount lets a soak test outlast --retain-epochs.
 const MaxHandoverCount = 100
 
 // Fault is what happens to a ceremony, by default while its dealings arrive.

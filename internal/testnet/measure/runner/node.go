@@ -87,6 +87,7 @@ func (n *node) beginSession(ctx context.Context) {
 	n.session.Go(n.followEvents)
 	n.session.Go(n.announceEpochs)
 	n.session.Go(n.releaseRounds)
+	n.session.Go(n.fetchRoundsBeforePruning)
 	for index, epoch := range n.runner.epochs {
 		if n.placement.IsMember(epoch.Number) && n.runner.getTime() < epoch.AdoptAt {
 			n.session.Go(func(ctx context.Context) { n.observeCeremony(ctx, epoch) })

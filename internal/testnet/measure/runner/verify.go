@@ -16,8 +16,12 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/testnet/observer"
 )
 
-// verificationTimeout limits the wait for a node that still lacks a key or a round after the run.
-const verificationTimeout = 30 * time.Second
+const (
+	// verificationTimeout limits the wait for a node that still lacks a key or a round after the run.
+	verificationTimeout = 30 * time.Second
+	// maxUnreadEpochCount is below the default of --retain-epochs.
+	maxUnreadEpochCount = 24
+)
 
 // epochKey is the content of a verified certificate.
 type epochKey struct {
@@ -93,6 +97,15 @@ func (n *node) verifyKey(ctx context.Context, announcement *chain.Announcement, 
 	}
 	n.addEntry(record.Entry{Epoch: announcement.Epoch, GroupKey: key.groupKey})
 	return nil
+}
+
+// fetchRoundsBeforePruning is for long runs. A node sends no event for a round that it stores just before a kill, or
+// after its start and before the stream opens. verifyNodes reports what still fails here.
+func (n *node) fetchRoundsBeforePruning(ctx context.Context) {
+	epochs := n.runner.epochs
+	for index := maxUnreadEpochCount; index < len(epochs) && n.runner.sleepUntil(ctx, epochs[index].AdoptAt) == nil; index++ {
+		_ = retryCall(ctx, func(ctx context.Context) error { return n.fetchMissingRounds(ctx, epochs[index-maxUnreadEpochCount]) })
+	}
 }
 
 // fetchMissingRounds only records the signatures. The report verifies each distinct one, once for all hosts.
