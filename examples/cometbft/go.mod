@@ -7,7 +7,7 @@ require (
 	github.com/cometbft/cometbft v0.38.27
 	github.com/cometbft/cometbft-db v0.14.1
 	github.com/spf13/viper v1.19.0
-	github.com/tuvara-chain/tuvara v0.0.0-20270110132956-120c14b57f09
+	github.com/tuvara-chain/tuvara v0.0.0-20270110193751-36c2749c60e0
 )
 
 require (
