@@ -209,7 +209,8 @@ func (b *pacedBody) Read(buffer []byte) (int, error) {
 	return byteCount, err
 }
 
+// Close cancels first, or net/http would read up to 256 KiB more of an unfinished reply, past the rate limit.
 func (b *pacedBody) Close() error {
-	defer b.cancel()
+	b.cancel()
 	return b.ReadCloser.Close()
 }
