@@ -49,6 +49,14 @@ func newWeightedFixture(t testing.TB, dealers chain.Dealers, weights ...int) *fi
 
 // newCustomFixture adds the members and the times to announcement.
 func newCustomFixture(t testing.TB, memberCount int, announcement *chain.Announcement) *fixture {
+	f := newUnstartedFixture(t, memberCount, announcement)
+	f.restart(testStart.Add(-time.Second))
+	f.storeOutput(f.HandleTimer(toInstant(testStart)))
+	return f
+}
+
+// newUnstartedFixture has only a config.
+func newUnstartedFixture(t testing.TB, memberCount int, announcement *chain.Announcement) *fixture {
 	f := &fixture{t: t, records: map[string]Record{}, inventoryIDs: map[int]uint64{}}
 	announcement.Epoch = 1
 	announcement.CeremonyStart = testStart
@@ -66,8 +74,6 @@ func newCustomFixture(t testing.TB, memberCount int, announcement *chain.Announc
 		t.Fatal(err)
 	}
 	f.Ceremony = &Ceremony{config: Config{ChainID: "test", Announcement: announcement, Key: f.keys[0], JobLimit: 100}}
-	f.restart(testStart.Add(-time.Second))
-	f.storeOutput(f.HandleTimer(toInstant(testStart)))
 	return f
 }
 

@@ -85,7 +85,7 @@ func TestLargestHonestTransferIsNotDelayed(t *testing.T) {
 // The dealings have the largest weight and threshold, and arrive in records of 4 KiB.
 func TestOnePeerServesTheWholeTranscriptAtEverySize(t *testing.T) {
 	const votesPerMember, voteSize, recordSize = 12, 200, 4 << 10
-	dealingSize := layout.DealingSize(chain.MaxTotalWeight/3+1, chain.MaxTotalWeight)
+	dealingSize := layout.DealingSize(chain.MaxTotalWeight-(chain.MaxTotalWeight-1)/3, chain.MaxTotalWeight)
 	memberCost := EstimateFrameCost(dealingSize) + time.Duration(1+dealingSize/recordSize)*RecordCost + votesPerMember*(EstimateFrameCost(voteSize)+RecordCost)
 	f := newFixture()
 	for _, memberCount := range []int{chain.MinCommitteeSize, 512, chain.MaxCommitteeSize, chain.MaxWeightedCommitteeSize} {

@@ -22,8 +22,9 @@ const (
 	PeerRate    = 3 * time.Millisecond
 	SharedBurst = 4 * time.Second
 	SharedRate  = 100 * time.Millisecond
-	// SharedBurstPerMember covers the largest dealing and one member's votes. It replaces SharedBurst above 1,000 members.
-	SharedBurstPerMember = 4 * time.Millisecond
+	// SharedBurstPerMember covers the largest dealing, served as a part and a remainder, and one member's votes. It replaces
+	// SharedBurst above 666 members.
+	SharedBurstPerMember = 6 * time.Millisecond
 )
 
 // The costs that the transport charges.

@@ -3,11 +3,14 @@
 package attestationsim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/attestation"
 	"github.com/tuvara-chain/tuvara/internal/require"
+	"github.com/tuvara-chain/tuvara/internal/system/budget"
 	"github.com/tuvara-chain/tuvara/test/sim"
 )
 
@@ -79,6 +82,40 @@ func TestBurstOfMessagesStaysWithinTheCPUShare(t *testing.T) {
 		if limit := (w.Elapsed()-start)/4 + 300*time.Millisecond; used.cpuTime > limit || w.counters["release refused"] == 0 {
 			t.Errorf("a node used %s of CPU time, limit %s; counters:\n%s", used.cpuTime, limit, w.counters)
 		}
+	}
+}
+
+// The reserves are empty at first, as after the transfer of a transcript.
+func TestHandoverAndMessagesExhaustNoBudget(t *testing.T) {
+	const heaviestWeight = (chain.MaxTotalWeight - 1) / 3
+	for name, test := range map[string]struct {
+		weights      []int
+		messageCount int
+	}{
+		"fewest members": {[]int{heaviestWeight, heaviestWeight, heaviestWeight, 1}, 100},
+		"highest rate":   {[]int{1, 1, 1, 1}, attestation.MaxUnsignedMessages},
+		"most members":   {append(slices.Repeat([]int{1}, chain.MaxWeightedCommitteeSize-2), heaviestWeight, 733), 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(1, sim.Counters{}, len(test.weights)+20)
+			first := w.announceEpoch(w.nodes[:len(test.weights)], 1, chain.ChainPaced, 0)
+			first.announcement.Weights = test.weights
+			totalWeight := first.announcement.TotalWeight()
+			first.announcement.Threshold = totalWeight - 2*((totalWeight-1)/3)
+			w.startEpoch(w.adoptEpoch(first))
+			second := w.prepareEpoch(w.nodes[len(test.weights):], 1)
+			for _, n := range w.nodes {
+				n.process.budgets.Charge(chain.ValidatorID{}, budget.PeerBurst+budget.SharedBurst)
+			}
+			w.releaseMessages(first, listIndexes(0, test.messageCount)...)
+			w.requireCompletion(t, "messages", 5*time.Minute)
+			w.startEpoch(second)
+			w.requireCompletion(t, "handover", 10*time.Second)
+			if count := w.counters["peer throttled"]; count > 0 {
+				t.Errorf("%d charges found their peer's budget exhausted, expected none", count)
+			}
+		})
 	}
 }
 

@@ -11,12 +11,16 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/protocol/attestation"
 	"github.com/tuvara-chain/tuvara/internal/protocol/beacon"
 	"github.com/tuvara-chain/tuvara/internal/protocol/handover"
+	"github.com/tuvara-chain/tuvara/internal/system/budget"
 	"github.com/tuvara-chain/tuvara/internal/timing"
 	"github.com/tuvara-chain/tuvara/internal/wire"
 	"github.com/tuvara-chain/tuvara/test/sim"
 )
 
-const retainCount = 28
+const (
+	retainCount   = 28
+	tlsRecordSize = 4 << 10
+)
 
 type neighbour struct {
 	*node
@@ -74,6 +78,8 @@ func (n *node) addNeighbour(other *node, isTree bool) {
 type process struct {
 	*node
 	machine *attestation.Machine
+	// budgets delays no frame. It only shows which ones the transport would delay.
+	budgets *budget.Table
 	timer   *sim.Event
 	wakeAt  timing.Deadline
 	// jobTime is the CPU time of the running job.
@@ -95,6 +101,7 @@ func (n *node) start() {
 	}
 	nodeCount := len(n.world.nodes)
 	p := &process{node: n, releaseCounts: map[uint64]int{}, isExpected: make([]bool, nodeCount), leases: make([]time.Duration, nodeCount)}
+	p.budgets = budget.NewTable(n.world.Elapsed)
 	p.machine = attestation.NewMachine(attestation.Config{
 		Self: n.id, Rand: n.world.Rand, ListLinks: func() []beacon.Link { return n.links }, LookUpEpoch: p.lookUpEpoch, VerifyHandover: p.verifyHandover,
 	})
@@ -254,6 +261,9 @@ func (p *process) applyOutput(output attestation.Output) {
 		}
 	}
 	p.storeRecords(output.Records)
+	for _, charge := range output.Charges {
+		p.chargePeer(charge.Peer, charge.Cost)
+	}
 	for _, reply := range output.StoredReplies {
 		frame := attestation.Frame{IsSweepReply: reply.IsSweepReply}
 		for _, key := range reply.Keys {
@@ -339,7 +349,8 @@ func (n *node) hasRoute(route attestation.Route) bool {
 // sendFrame passes frame through its encoding. It is lost if its connection closes before it arrives.
 func (p *process) sendFrame(frame attestation.Frame, routes ...attestation.Route) {
 	var encoded wire.AttestationFrame
-	err := wire.Unmarshal(wire.Marshal(frame.Encode()), &encoded)
+	payload := wire.Marshal(frame.Encode())
+	err := wire.Unmarshal(payload, &encoded)
 	if err == nil {
 		frame, err = attestation.DecodeFrame(&encoded)
 	}
@@ -352,10 +363,18 @@ func (p *process) sendFrame(frame attestation.Frame, routes ...attestation.Route
 			continue
 		}
 		p.frameCount++
+		p.chargePeer(route.Peer, budget.EstimateFrameCost(len(payload)))
 		p.world.network.SendOrdered(p.index, receiver.index, func(bool) {
 			if receiver.process == receiver && receiver.hasRoute(from) {
+				receiver.chargePeer(p.id, budget.EstimateFrameCost(len(payload))+time.Duration(1+len(payload)/tlsRecordSize)*budget.RecordCost)
 				receiver.applyOutput(receiver.machine.HandleFrame(receiver.getNow(), from, frame))
 			}
 		})
+	}
+}
+
+func (p *process) chargePeer(peer chain.ValidatorID, cost time.Duration) {
+	if p.budgets.Charge(peer, cost); p.budgets.GetDelay(peer) > 0 {
+		p.world.counters["peer throttled"]++
 	}
 }

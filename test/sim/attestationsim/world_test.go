@@ -128,7 +128,10 @@ func (w *world) announceEpoch(members []*node, maxWeight int, period chain.Beaco
 
 // prepareEpoch returns a chain-paced epoch that every running node has the key of.
 func (w *world) prepareEpoch(members []*node, maxWeight int) *chainEpoch {
-	e := w.announceEpoch(members, maxWeight, chain.ChainPaced, 0)
+	return w.adoptEpoch(w.announceEpoch(members, maxWeight, chain.ChainPaced, 0))
+}
+
+func (w *world) adoptEpoch(e *chainEpoch) *chainEpoch {
 	w.changeChain(func() { e.hasKey, e.isIncluded = true, true })
 	w.RunFor(w.maxChainLag + time.Second)
 	return e
