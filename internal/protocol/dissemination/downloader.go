@@ -17,6 +17,8 @@ const (
 	hedgeDelay = 100 * time.Millisecond
 	// The timeouts double each time that the duplicates use up their budget, up to maxTimeoutDoublingCount times.
 	maxTimeoutDoublingCount = 3
+	// slowByteTime is the time of a byte at 1 Mbit/s.
+	slowByteTime = 8 * time.Microsecond
 	// No request lasts longer than maxTimeoutStretch timeouts, even if its source trickles other dealings so that this member is never idle.
 	maxTimeoutStretch = 4
 	// A request by dealer takes at most the window divided by minRequestCount, which keeps bursts short. It has room for two parts.
@@ -223,8 +225,10 @@ func (d *downloader) resumeSource(p *peer) {
 	d.hashes.hasWork = true
 }
 
-// extendTimeout makes this member wait longer once it has mistaken late dealings for lost ones.
+// extendTimeout makes this member wait longer once it has mistaken late dealings for lost ones. Only a whole dealing shows
+// progress, so one that exceeds the first window needs further time.
 func (d *downloader) extendTimeout(timeout time.Duration) time.Duration {
+	timeout += time.Duration(max(0, d.DealingSize-initialWindowSize)) * slowByteTime
 	return timeout << min(d.countSpentBudgets(), maxTimeoutDoublingCount)
 }
 

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/test/sim"
 )
 
@@ -37,6 +38,22 @@ func TestEveryDealingReachesEveryLiveMemberAboutOnce(t *testing.T) {
 				r := newSimulation(seed, pullMemberCount, scenarios...).run()
 				if !r.isComplete || r.receivedRatio.getQuantile(0.9) > maxReceivedRatio || r.closedCount > 0 {
 					return fmt.Errorf("expected all dealings, at most %v times the bytes for 90%% of the members, and no closed connection: %s", maxReceivedRatio, r)
+				}
+				return nil
+			})
+		})
+	}
+}
+
+// One such dealing takes longer than hedgeDelay on any link.
+func TestLargestDealingsAreNotMistakenForLate(t *testing.T) {
+	const memberCount, maxReceivedRatio = 40, 1.3
+	for name, links := range map[string]scenario{"fast_links": func(*simulation) {}, "all_thin": limitLinks(1, 1, 10, 10), "thin_links": limitLinks(4, 1, 3, 3)} {
+		t.Run(name, func(t *testing.T) {
+			sim.RunSeeds(t, sim.SeedRange{Count: 2}, func(seed uint64, _ sim.Counters) error {
+				r := newSimulationWithSeats(seed, memberCount, chain.MaxTotalWeight, useRegions, links).run()
+				if !r.isComplete || r.receivedRatio.getQuantile(0.9) > maxReceivedRatio {
+					return fmt.Errorf("expected all dealings, and at most %v times the bytes for 90%% of the members: %s", maxReceivedRatio, r)
 				}
 				return nil
 			})

@@ -36,8 +36,13 @@ type simulation struct {
 type scenario func(*simulation)
 
 func newSimulation(seed uint64, memberCount int, scenarios ...scenario) *simulation {
-	threshold := memberCount - 2*((memberCount-1)/3)
-	wholeSize, headerSize := layout.DealingSize(threshold, memberCount), layout.DealingSize(threshold, 0)
+	return newSimulationWithSeats(seed, memberCount, memberCount, scenarios...)
+}
+
+// newSimulationWithSeats takes seatCount only for the size of a dealing.
+func newSimulationWithSeats(seed uint64, memberCount, seatCount int, scenarios ...scenario) *simulation {
+	threshold := seatCount - 2*((seatCount-1)/3)
+	wholeSize, headerSize := layout.DealingSize(threshold, seatCount), layout.DealingSize(threshold, 0)
 	s := &simulation{
 		Scheduler: sim.NewScheduler(seed), memberCount: memberCount, bodySizes: [3]int{wholeSize, headerSize * packedPercent / 100, wholeSize - headerSize},
 		canConnect: func(_, _ *member) bool { return true }, meshDuration: time.Duration(memberCount) * 4 * time.Millisecond,
