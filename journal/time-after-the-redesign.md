@@ -56,7 +56,7 @@ what it lacked. No connection timed out in a run without a burn, and round 0 dec
 1. **With a third stopped, the quorum needs the slowest machine.** In the run that finished, all but one member had their dealings after 7 s. The last had 6.2 s of steal time and finished verifying at 9.6 s; the three
    remaining steps then took 3.3 s. The others are idle for 60% of the time.
 2. **One live member stalled for 17 s.** In the first run with a stop at b4ad0b1b, it voted at 3.0 s, and lacked agreed dealings until the stopped members resumed. Its core was idle for 6.5 s of that, and stolen for 9.5.
-   The other 341 had theirs by 7.2 s. Requests to stopped sources, with timeouts that its own delays lengthen, are the likely cause. **This is not traced, and comes first.** The simulator has no machine
+   The other 341 had theirs by 7.2 s. Requests to stopped sources, with timeouts that its own delays lengthen, are the likely cause. **It was [traced and fixed](slow-member.md) later.** The simulator has no machine
    that loses two thirds of its time in bursts, and shows 5 to 6 s.
 3. **After a restart everybody waits for the slowest dealer,** because every live member must deal. At 512 the median member was in that wait until 21 s, half of it idle. The last machine had 60% steal time, and needed 21 to 26 s
    to connect, catch up and download. A restart costs 5.3 CPU-seconds instead of 2.6.
