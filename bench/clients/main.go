@@ -24,10 +24,11 @@ import (
 	"github.com/tuvara-chain/tuvara/lightclient"
 )
 
+const home proofs.Chain = "tuvara-bench"
+
 const (
-	home           proofs.Chain = "tuvara-bench"
-	handoverCount               = 1000
-	iterationCount              = 300
+	handoverCount  = 1000
+	iterationCount = 300
 )
 
 func main() {
