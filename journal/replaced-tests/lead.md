@@ -5,3 +5,4 @@
 | `TestHonestProcessesAgreeOnKey`, and the floods, which share its setup | The search for an epoch number also requires that a malicious member has the lowest ticket of the first lottery. Limits, timing and assertions are the same. | `silent_proposer` failed once in version 3 with "had no occasion to act", after a key in round 2. With a total weight of 19, both malicious members lose one lottery in 400, and then propose nothing. An epoch number with which both lose gave that same failure. With the change, the seven proposer strategies passed 40 runs each. |
 | `TestHealthyNetworkRaisesNothing` | The second address that its nodes publish now leads to them, through a proxy. It had not failed. | A closed address beside a working one is now a condition. |
 | The health check of `test/promises` | It allows `address_partly_unreachable`. It had not failed. | The scenarios publish closed addresses. |
+| The goal of `test/promises` that all conditions clear | It accepts `address_partly_unreachable` if that names only the closed port which the scenario has published. Any other condition, or a working address in that one, still fails it. | **It failed first,** on seven nodes, whose condition was true. I had changed only the list of possible conditions. |

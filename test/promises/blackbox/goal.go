@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"log"
 	"net/http"
+	"regexp"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -22,13 +23,21 @@ type goal struct {
 	Mesh      []string        `json:",omitempty"` // A node in Mesh has one mesh connection to each other one.
 	MeshLimit []string        `json:",omitempty"` // Both ends of every mesh connection are in MeshLimit.
 	Members   []memberView    `json:",omitempty"` // The epoch's members have exactly these problems.
+	IsHealthy bool            `json:",omitempty"` // The node has no condition, except about the closed port that it publishes.
 }
+
+// closedPortMessage names only an address that changeAddress has published.
+var closedPortMessage = regexp.MustCompile(`not at 127\.1\.\d+\.250:\d+$`)
 
 func (g *goal) isSatisfiedBy(reply Entry, nodeID string) bool {
 	if reply.Status != http.StatusOK || !strings.Contains(reply.Body+"\n", g.Text) {
 		return false
 	}
 	switch {
+	case g.IsHealthy:
+		return !slices.ContainsFunc(decodeJSON[conditionList](reply.Body).Conditions, func(listed condition) bool {
+			return listed.Code != "address_partly_unreachable" || !closedPortMessage.MatchString(listed.Message)
+		})
 	case g.States != nil:
 		return slices.Contains(g.States, findEpoch(reply, g.Epoch).State)
 	case g.Members != nil:
@@ -100,7 +109,7 @@ func (n *network) waitForCondition(nodes []int, code string, since time.Time) {
 }
 
 func (n *network) waitForHealth(nodes []int) {
-	n.waitForGoal(goal{Promise: noFalseCondition, Nodes: nodes, Path: healthPath, Text: `"conditions":[]`}, time.Now().Add(recoveryTimeout))
+	n.waitForGoal(goal{Promise: noFalseCondition, Nodes: nodes, Path: healthPath, Text: `"conditions":[`, IsHealthy: true}, time.Now().Add(recoveryTimeout))
 }
 
 func (n *network) waitForActiveEpoch(nodes []int, epoch int) {
