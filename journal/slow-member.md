@@ -113,3 +113,6 @@ No change to the dissemination reaches 1.3 at that size. At 512 on separate mach
 The row at 2 Mbit/s needs 12 cores and was not repeated. 64 real members at 0.4 Mbit/s had their key after 14.7 s at 9583de30, and 16.0 s before, in one run each.
 
 **After a restart of all,** base delays are measured under load, so a thin member's window overshoots. It receives up to 1.2 times what it lacks in the simulator, where it was 1.09.
+
+**Far below the target's links the new rules cost time.** With 32 of 512 members at 2 Mbit/s each way, the last has its parts after 40 s instead of 34, and receives 1.12 times what it lacks instead of 1.07, in one seed.
+Presumably a dealing there takes longer than the 100 ms that count as idle. I had also missed that dealings of 262 kB always do; 3bae2fa2 lengthens their timeouts.
