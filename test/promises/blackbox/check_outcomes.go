@@ -42,24 +42,29 @@ func (c *checker) deriveKeys() {
 func (c *checker) checkDealerCounts() {
 	forEachSuccess(c, "GET {epoch}", func(r reply, view epochView) {
 		if view.State == "succeeded" && !view.Pruned {
-			a, agreedCount := c.announcements[r.epoch], len(view.Qualified)+len(view.Disqualified)
-			c.assert(noDisqualified, agreedCount >= a.GetQuorum() && agreedCount+len(view.Absent) == len(a.Members),
+			a, agreed := c.announcements[r.epoch], slices.Concat(view.Qualified, view.Disqualified)
+			agreedWeight := a.SumWeights(func(id string) bool { return slices.Contains(agreed, id) })
+			if a.Dealers == "threshold" {
+				c.assert(noDisqualified, agreedWeight >= a.GetThreshold(), r.Entry, "expected agreed dealers of at least weight t")
+				return
+			}
+			c.assert(noDisqualified, agreedWeight >= a.GetQuorum() && len(agreed)+len(view.Absent) == len(a.Members),
 				r.Entry, "expected at least q agreed dealers, and all others absent")
 		}
 	})
 }
 
-// checkDealerLists expects the same lists in all certificates and views of a version 2 epoch, also on non-members.
+// checkDealerLists expects the same lists in all certificates and views of an epoch from version 2 on, also on non-members.
 // Without such a certificate, a non-member omits them.
 func (c *checker) checkDealerLists() {
 	lists := map[int]string{}
 	forEachSuccess(c, "GET {epoch}/certificate", func(r reply, body reference.Certificate) {
-		if c.announcements[r.epoch].ProtocolVersion == 2 && body.Outcome == "success" {
+		if c.announcements[r.epoch].ProtocolVersion >= 2 && body.Outcome == "success" {
 			c.assert(dealerLists, matchesFirst(lists, r.epoch, fmt.Sprint(body.Qualified, body.Disqualified)), r.Entry, "the lists differ")
 		}
 	})
 	forEachSuccess(c, "GET {epoch}", func(r reply, view epochView) {
-		if a := c.announcements[r.epoch]; a.ProtocolVersion == 2 && stateOutcomes[view.State] == "success" {
+		if a := c.announcements[r.epoch]; a.ProtocolVersion >= 2 && stateOutcomes[view.State] == "success" {
 			c.assert(dealerLists, matchesFirst(lists, r.epoch, fmt.Sprint(a.listShareIndexes(view.Qualified), a.listShareIndexes(view.Disqualified))),
 				r.Entry, "the lists differ from the certificate's")
 		} else if a.GetShareIndex(c.keys[r.Node].ID) == 0 {
@@ -124,7 +129,8 @@ func (c *checker) checkSigningAfterSuccess(firstSuccesses map[storedEpoch]*Entry
 		case r.Expected != nil && r.Expected.Status != http.StatusOK: // The probe expects a refusal.
 		case c.mayBeCancelled(r, r.epoch) && r.Status == http.StatusConflict:
 		default:
-			mayStandBy := slices.ContainsFunc(c.keys[r.Node+1:], func(other keyFile) bool { return other.ID == c.keys[r.Node].ID })
+			mayStandBy := slices.ContainsFunc(c.keys[r.Node+1:], func(other keyFile) bool { return other.ID == c.keys[r.Node].ID }) ||
+				c.hasCause(c.keys[r.Node].ID, causeStandby, r)
 			c.assert(durableSuccess, r.Status == http.StatusOK || mayStandBy && r.Status == http.StatusConflict, r.Entry, "no partial signature")
 		}
 	}

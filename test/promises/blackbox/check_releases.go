@@ -53,7 +53,7 @@ func (c *checker) getDueTime(epoch, round int) time.Time {
 	}
 	return c.dueTimes.getOrCompute([2]int{epoch, round}, func() time.Time {
 		var times []time.Time
-		for _, member := range a.Members {
+		for _, member := range a.ListShareHolders() {
 			node := slices.IndexFunc(c.keys, func(key keyFile) bool { return key.ID == member.ID })
 			times = append(times, c.getReleaseTime(node, epoch, round))
 		}

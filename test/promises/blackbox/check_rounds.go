@@ -99,13 +99,13 @@ func (c *checker) checkEpochEnd(r reply, epoch int, dueTime time.Time) {
 				keyTimes[id] = e.End
 			}
 		}
-		signerCount := 0
+		signerWeight := 0
 		for _, member := range a.Members {
 			if keyTime, found := keyTimes[member.ID]; !found || keyTime.After(dueTime) {
-				signerCount++
+				signerWeight += member.GetWeight()
 			}
 		}
-		c.assert(beaconSchedule, signerCount >= a.GetThreshold(), r.Entry, fmt.Sprintf("the round is due after epoch %d became active", successor))
+		c.assert(beaconSchedule, signerWeight >= a.GetThreshold(), r.Entry, fmt.Sprintf("the round is due after epoch %d became active", successor))
 	}
 }
 

@@ -84,7 +84,7 @@ type evidence struct {
 type evidenceList struct{ Evidence []evidence }
 
 func verifyMessage(a announcement, m reference.SignedMessage) bool {
-	signed := m.EncodeSignedBytes(a.ComputeCeremonyID(chainID))
+	signed := a.encodeSignedBytes(m)
 	return a.GetShareIndex(m.Author) > 0 && bytes.Equal(m.Hash, reference.HashParts(signed)) && ed25519.Verify(reference.DecodeID(m.Author), signed, m.Signature)
 }
 

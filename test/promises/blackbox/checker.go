@@ -39,6 +39,7 @@ type checker struct {
 	polynomials   map[int][]fr.Element         // By epoch; derived from the key files, unless a malicious dealer is qualified.
 	commitments   map[int][]reference.HexBytes // By epoch; the first that a node reported.
 	dueTimes      cache[[2]int, time.Time]     // By epoch and round.
+	verdicts      cache[string, bool]          // By epoch, message and signature.
 	releases      map[int]map[int][]release    // By epoch and node.
 	firstStarts   map[storedEpoch]*Entry       // The first status that shows the epoch as active.
 	firstKeys     map[storedEpoch]*Entry       // The first list of epochs that shows a success certificate.
@@ -67,7 +68,7 @@ func checkRecord(entries []Entry) *report {
 		c.checkPartialSignatures, c.checkBeaconRounds, c.checkBeaconInfo, c.checkAddresses, c.checkGossipLimit,
 		c.checkDurablePuts, c.checkEvents, c.checkFormats, c.checkSecrets, c.checkActiveEpochs, c.checkCancellations, c.checkTranscriptRetention,
 		c.checkRoundEvents, c.checkBeaconHeaders, c.checkConditions, c.checkAddressVersions,
-		c.checkReleaseMarks, c.checkDealerLists, c.checkProblems, c.checkRegistrations, c.checkEvidence}, func(check func()) { check() })
+		c.checkReleaseMarks, c.checkDealerLists, c.checkProblems, c.checkRegistrations, c.checkEvidence, c.checkAttestations}, func(check func()) { check() })
 	return c.report
 }
 

@@ -87,7 +87,7 @@ func (f *fixture) buildTranscript(messages ...reference.SignedMessage) Entry {
 func (f *fixture) buildCertificate(change func(*reference.Certificate)) Entry {
 	body := reference.Certificate{Epoch: 1, Outcome: "success", CeremonyID: f.ComputeCeremonyID(chainID),
 		GroupKey: computePublicKey(f.polynomial[0]), TranscriptHash: reference.HashParts(), Commitments: f.listCommitments()}
-	if f.ProtocolVersion == 2 {
+	if f.ProtocolVersion >= 2 {
 		body.Qualified = f.listShareIndexes(f.ids)
 	}
 	for node := range f.GetQuorum() {

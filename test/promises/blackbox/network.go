@@ -88,9 +88,13 @@ func (n *network) runCommand(expected expectation, arguments ...string) Entry {
 		Status: command.ProcessState.ExitCode(), Expected: &expected})
 }
 
+func (n *network) allocateAPIAddress() string {
+	return fmt.Sprintf("127.0.0.1:%d", firstAPIPort+n.startCount.Add(1))
+}
+
 // startNode starts a process, records what its disk holds, and then sends it the chain's state.
 func (n *network) startNode(node int) {
-	p := &process{listen: n.getAddress(node), api: fmt.Sprintf("127.0.0.1:%d", firstAPIPort+n.startCount.Add(1)), disk: n.machines[node].disk}
+	p := &process{listen: n.getAddress(node), api: n.allocateAPIAddress(), disk: n.machines[node].disk}
 	burn := "0s"
 	if node%burningNodeStride == 0 {
 		burn = "1ms"
@@ -234,6 +238,11 @@ func (n *network) callNode(e Entry) Entry {
 }
 
 func (n *network) sendRequest(p *process, e Entry, host string) Entry {
+	return n.appendEntry(n.exchangeRequest(p, e, host))
+}
+
+// exchangeRequest returns e with its reply, and records nothing.
+func (n *network) exchangeRequest(p *process, e Entry, host string) Entry {
 	request := must(http.NewRequest(e.Method, "http://"+p.api+e.Path, strings.NewReader(e.Request)))
 	request.Host = host
 	if e.Method != http.MethodGet && p.token != "" {
@@ -251,5 +260,5 @@ func (n *network) sendRequest(p *process, e Entry, host string) Entry {
 	if err != nil {
 		e.Status, e.Body = 0, err.Error()
 	}
-	return n.appendEntry(e)
+	return e
 }

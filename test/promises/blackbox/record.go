@@ -15,6 +15,7 @@ const (
 	kindAnnounce  entryKind = "announce"  // The chain finalized Announcement.
 	kindNoQuorum  entryKind = "no_quorum" // More than f members are unreachable for the whole ceremony of Announcement.
 	kindCall      entryKind = "call"      // An HTTP request; Status 0 means no reply.
+	kindFollower  entryKind = "follower"  // The same, to the follower.
 	kindLocal     entryKind = "local"     // A command or a file; Status is its exit code or mode.
 	kindStart     entryKind = "start"     // A process started; Path is its peer address and Request its API token.
 	kindResume    entryKind = "resume"    // A paused process continued.

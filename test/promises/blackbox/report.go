@@ -75,11 +75,24 @@ const (
 	noCrash           promise = "no crash, one JSON line per log event"
 )
 
+// The promises about attestations, followers and backups.
+const (
+	validHandover      promise = "G13 handovers name the started successor"
+	validSignedMessage promise = "G13 messages verify for their index"
+	messageRelease     promise = "G13 a message needs t durable releases"
+	attestationSpread  promise = "G13 every validator gets each attestation"
+	durableAttestation promise = "served attestations stay"
+	followerReplies    promise = "a follower verifies, follows and resumes"
+	lightClient        promise = "a light client follows from the first key"
+	backupContent      promise = "a backup holds what the node has served"
+)
+
 var allPromises = []promise{oneKey, durableSuccess, successInTime, oneOutcome, failureDeclared,
 	restartResumes, noConflict, noDisqualified, shareAfterReturn, lateShare, addressOrder, addressSpread, fullMesh, departedClosed,
 	beaconContinues, everyRound, stableRound, activeEpoch, cancellation, chainOverride, wrongClocks, latestRound,
 	releasedRound, boundedDelay, combinedFaults, includedDealer, leaverRounds, releaseCalls, dealerLists, memberProblems,
 	closedPorts, clocklessBeacon, pacingChange, registryChanges, failureCause, validEvidence, metricValues,
+	validHandover, validSignedMessage, messageRelease, attestationSpread, durableAttestation, followerReplies, lightClient, backupContent,
 	drandRoutes, conditionRaised, noFalseCondition,
 	addressAuthentic, addressVersion, gossipLimit, certificateSpread, validMessage, keyDerivation, partialSignature,
 	validBeacon, beaconSchedule, beaconAvailable, beaconThreshold, standby, statusCodes, accessControl, idempotence,

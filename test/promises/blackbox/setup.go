@@ -54,7 +54,7 @@ type Config struct {
 
 var scenarios = map[string]func(*scenario){
 	"ceremonies": (*scenario).runCeremonies, "combined": (*scenario).runCombined, "handovers": (*scenario).runHandovers,
-	"outages": (*scenario).runOutages, "transitions": (*scenario).runTransitions,
+	"outages": (*scenario).runOutages, "transitions": (*scenario).runTransitions, "attestations": (*scenario).runAttestations,
 }
 
 // ListScenarios returns the names of all scenarios.
