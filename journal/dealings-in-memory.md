@@ -46,3 +46,23 @@ headroom and fragmentation 35, stacks 12, the runtime 8, the executable 20. One 
 I expected the first to remove 60 MB. But dealings arrive in 1.0 s and their checks end at 1.7 s, so most are unchecked at the peak, and with a burn all are. The target needs
 unchecked dealings on disk too. Then the jobs, the transfers to other members, the complaints and the sum all read them back, in the phase in which the core is the bottleneck,
 and a stalled disk stops the checks. By arithmetic that gives about 140 MiB for 5 to 10% more CPU time. It was not built: time to key matters more than 30 MiB.
+
+## Garbage in the memory of missing dealings
+
+Most of the heap's growth in a ceremony is dealings, so most collections freed little, and the last 32 MB of headroom were the peak. The ceremony knows how many dealings are still missing.
+The target is now the live heap, plus those, plus a small headroom. Handovers of `bench/member`, one or two runs per row; other changes lie between the rows:
+
+| Variant | Collections in a ceremony of 1,000 | Peak RSS at 1,000, MiB | At 512 |
+|---|---|---|---|
+| Headroom of 32 MB | 9 | 176, 179 | 100 to 106 |
+| A reservation from `ceremony_start`, and 16 MB | 8 | 167 | 90 |
+| The same with 10 MB | 11 | 164 | 94 |
+| From 10 s before the start, with 16 MB and no copy of sent dealings | 7 | 181, 184 | 91 |
+| From the start, with 12 MB, and spare buckets behind a weak pointer | 9 | 163, 163 | 85 to 92 |
+| **The same with 10 MB, or half of the scanned size** | Not counted | @RSS@ | 85, 85, 90 |
+
+The early reservation was meant to save the collections among the handshakes. It left the connections' objects scattered over pages of garbage, which no dealing can use. A `sync.Pool` was the second surprise:
+with spare processors it kept one set of buckets for each.
+
+**1,000 members miss the target of 150 MiB.** After a collection at the peak, 104 MB are live, of which 66 are dealings. Stacks, the runtime, the executable and fragmentation add 42, so the sum is near the target without any headroom.
+The dealings would have to leave memory while they are still checked and forwarded, at the cost described above.
