@@ -59,7 +59,7 @@ The target is now the live heap, plus those, plus a small headroom. Handovers of
 | The same with 10 MB | 11 | 164 | 94 |
 | From 10 s before the start, with 16 MB and no copy of sent dealings | 7 | 181, 184 | 91 |
 | From the start, with 12 MB, and spare buckets behind a weak pointer | 9 | 163, 163 | 85 to 92 |
-| **The same with 10 MB, or half of the scanned size** | Not counted | @RSS@ | 85, 85, 90 |
+| **The same with 10 MB, or half of the scanned size** | Not counted | 160, 165 | 85, 85, 90 |
 
 The early reservation was meant to save the collections among the handshakes. It left the connections' objects scattered over pages of garbage, which no dealing can use. A `sync.Pool` was the second surprise:
 with spare processors it kept one set of buckets for each.

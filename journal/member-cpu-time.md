@@ -49,7 +49,28 @@ The review found a fault in the first unpacking in lanes: a denominator of 0 spo
 
 ## Result
 
-@RESULT@
+`bench/member` in a handover, without cgo; the executables alternated. The later ones include other work of that day. Bold figures miss their targets of 0.5, 1.8, 4 and 6 s, and 50, 90, 150 and 250 MiB.
+On an AMD EPYC without IFMA, with Go 1.27.3 and five benchmarks side by side:
+
+| Members | CPU time at b7c8c32d, s | At 885f49b7, s | Peak RSS at b7c8c32d, MiB | At 885f49b7, MiB |
+|---|---|---|---|---|
+| 150 | 0.57, 0.57, 0.61 | 0.39, 0.50, **0.57** | 42 to 43 | 46 to 47 |
+| 512 | 1.76, 1.77, 2.22 | 1.36, **1.81, 1.88** | 99 to 105 | 89 |
+| 1,000 | 4.30, 4.51, 4.07, 4.32, 3.68, 4.14 | **4.26,** 3.76, 3.68, 3.27, 3.79, 3.65 | 172 to 182 | **160 to 165** |
+| 2,000, `-dealers threshold` | 5.72, 8.74, 8.66 | 5.77, 4.68, **6.38** | 247 to 264 | 227 to 229 |
+
+On the shared Xeon with IFMA, with Go 1.26.8:
+
+| Members | CPU time at b7c8c32d, s | At a4bb9852, s | Version 2 at a4bb9852, s | Version 3, alternating with it, s |
+|---|---|---|---|---|
+| 150 | 0.49, 0.61, 0.55 | 0.38, 0.41, 0.41 | 0.61, 0.48, 0.63 | 0.47, 0.37, **0.54** |
+| 512 | 1.74, 1.83, 1.75 | 1.64, 1.48, 1.46 | 2.18, 2.14, 2.41 | 1.51, 1.20, 1.53 |
+| 1,000 | 3.58, 3.07, 3.76 | 3.10, 2.84, 3.01 | | |
+| 2,000, threshold dealers | 4.35, 3.68 | 3.95, 3.84 | | |
+
+So version 3 takes less CPU time than version 2 with equal weights. Its batches cost memory: 89 to 92 MiB instead of 84 at 512, and 46 to 49 instead of 44 to 46 at 150. The growth at 150 since b7c8c32d is not traced.
+
+Members on separate machines used 2.06 CPU-seconds at 512 (13ff4592) and 3.86 at 1,000 (93137d04), instead of 2.6 and 6.1. They were other machines, with less steal time.
 
 ## Not built
 
@@ -84,10 +105,10 @@ spent waiting. After the quorum it is unchanged.
 | One core | CPU time, s | Last key, s | Liveness frames |
 |---|---|---|---|
 | Before | 0.78, 0.77 | 125, 119 | 1,650, 1,666 |
-| **With the backoff** | @ONE@ |
+| **With the backoff** | 0.65, 0.63; 0.83 beside the CI, at a load of 200 | 99, 97; 135 | 558, 571; 500 |
 | No such check and no health request at all | 0.64 | 99 | |
 
-**The target is missed.** The rest follows from timeouts in real time, at a 150th of a core: members leave round 0, which adds a round of votes; passes repeat; dials time out; and timers and polls run for 100 s instead of 8.
+**The target is missed,** at 1.4 to 1.5 times the healthy 0.42 to 0.46 s. The rest follows from timeouts in real time, at a 150th of a core: members leave round 0, which adds a round of votes; passes repeat; dials time out; and timers and polls run for 100 s instead of 8.
 
 **90 members on one core** had become a third costlier in the redesign. That was 700 more frames per member: dealing statuses, liveness checks and health reports. Three runs side by side gave 0.32, 0.31 and 0.34 s at 0d262b3,
 0.42, 0.40 and 0.40 at b7c8c32d, and 0.31, 0.31 and 0.32 with the changes above, before the backoff. Those include other work of that day, which removed a fifth of the frames.
@@ -95,4 +116,5 @@ spent waiting. After the quorum it is unchanged.
 ## Wrong turns
 
 - My first executables used cgo, with which the timer slack is not set. Go's monitor thread then took 10%. Releases have no cgo.
+- Beside the CI, one run of `bench/member` at 1,000 had no key by its deadline, and one of the earlier executable took 24 s. The scripted peers were silent, presumably for lack of CPU time.
 - With the recorder on the members' one core, it announced the epoch to some nodes three minutes late, and the others dialed those all the time. `--cores 1` needs a second core for the recorder.

@@ -28,7 +28,7 @@ The machine was shared with other jobs, and equal runs differed by up to a third
 
 - **One core** costs 1.5 to 1.7 times the healthy CPU time, and up to 2.2 on disk. The bytes rise by at most a third, so the protocol repeats little. The profile is flat: Go's monitor thread has 12%, the scheduler 6%,
   the collector 6%, handshakes 12%, and sending and receiving 18%. I infer that the rest is the cost of waking with cold caches. The spare processors are not the cause: 90 members needed 0.64 and 0.57 s with
-  them, and 0.63 and 0.57 s without. In those runs the old code needed only 0.43 and 0.46 s, and was as fast. I did not trace that difference.
+  them, and 0.63 and 0.57 s without. In those runs the old code needed only 0.43 and 0.46 s, and was as fast. I did not trace that difference. [A later profile](member-cpu-time.md#150-members-on-one-core) found added work instead.
 - **Closed ports:** the 15 reachable members must send all dealings, 16 MB each on average, and the load is uneven.
 - **A restart of 60** lacks only 0.16 MiB of dealings, so gossip, votes and the beacon dominate. The same report gave 1.18 at 512 members and 1.10 at 1,000, on separate machines.
 
