@@ -69,12 +69,17 @@ The next attempt gave each member a third of a core, and also charged it for sig
 | Unread bytes per member after 14, 19 and 24 s | 10, 16 and 19 MB | 1.2 MB, 0 and 0 |
 | Longest wait of a frame after 14, 19 and 24 s | 6.9, 11.8 and 16.4 s | 3.1 s, from before the power loss |
 | Connections closed per member | 2, from 23 s on | 0 |
-| Key | None when the run was stopped at 24 s | 32.0 s at the median, and 32.3 s for the last |
+| Key | 49.6 s at the median, and 54.2 s for the last | 32.0 s at the median, and 32.3 s for the last |
 
 ```sh
 go test -tags e2e ./test/sim/ceremonysim -v -timeout 0 -run 'MeasureLoad/power_loss_slow' -sim.version 2 -sim.load-size 1000    # with the patch: power_loss, and no version
 ```
 
-On the release's rules no member caught up, each frame waited longer than the one before, and connections began to time out, as in the real collapse. **But the run does not show that this lasts.**
-The unread frames are in the simulator's memory, which reached 68 GiB after 73 minutes, so I stopped it. The run with 60% of a core had the same growth and recovered after 14 to 17 s,
-which would be about 21 to 27 s here. A run to 60 s needs the unread frames kept in their encoded form, or a larger machine.
+The first attempt on the release's rules was stopped at 24 s, after 73 minutes and 68 GiB, and looked like the real collapse: nobody had caught up, each frame waited longer than the one before,
+and connections began to time out. With the unread frames kept encoded, the same run fits into 44 GiB and ends after 89 minutes. **It recovers.** Members caught up from about 27 s on, which ended their queries. The longest
+wait of a frame was 41 s, the median member sent 262 MB instead of 64 and closed 7 connections, and round 0 still decided.
+
+**So the simulation shows the exhausted budgets and their cost, but not the collapse.** A member queries more peers each time, for as long as it lacks a link. The simulated mesh is complete 8 s after a restart, whatever the
+CPUs do. The release's real mesh needed 29 to 67 s after a region's power loss, and never completed in the collapse. The patch's `-sim.restart-mesh 40s` models that. At 600 members it changed nothing: three quarters had caught up
+after 10 s, and I stopped it. At 1,000 it is not tried, because two more rounds of queries would take four times the frames, and so about six hours and more memory than one machine has.
+The evidence for the collapse and its fix remains the [runs on separate machines](time-after-the-deletions.md).
