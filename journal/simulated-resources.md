@@ -77,7 +77,7 @@ go test -tags e2e ./test/sim/ceremonysim -v -timeout 0 -run 'MeasureLoad/power_l
 
 The first attempt on the release's rules was stopped at 24 s, after 73 minutes and 68 GiB, and looked like the real collapse: nobody had caught up, each frame waited longer than the one before,
 and connections began to time out. With the unread frames kept encoded, the same run fits into 44 GiB and ends after 89 minutes. **It recovers.** Members caught up from about 27 s on, which ended their queries. The longest
-wait of a frame was 41 s, the median member sent 262 MB instead of 64 and closed 7 connections, and round 0 still decided.
+wait of a frame was 41 s, the median member sent 262 MB, four times the dealings' size, and closed 7 connections, and round 0 still decided.
 
 **So the simulation shows the exhausted budgets and their cost, but not the collapse.** A member queries more peers each time, for as long as it lacks a link. The simulated mesh is complete 8 s after a restart, whatever the
 CPUs do. The release's real mesh needed 29 to 67 s after a region's power loss, and never completed in the collapse. The patch's `-sim.restart-mesh 40s` models that. At 600 members it changed nothing: three quarters had caught up
