@@ -152,6 +152,16 @@ test("the status page follows a running node", async (t) => {
     await checkLayout("stalled");
   });
 
+  await t.test("shows the role and a second process beside a condition", async () => {
+    await page.route("**/v1/status", async (route) => {
+      const status = await (await route.fetch()).json();
+      await route.fulfill({ json: { ...status, second_process_ip: "192.0.2.9" } });
+    });
+    await waitForText("body", "active, beside a second process at 192.0.2.9");
+    await waitForText("#conditions .critical", "The beacon of epoch 3");
+    await page.unrouteAll({ behavior: "wait" });
+  });
+
   await t.test("reports an unknown epoch and a stopped node", async () => {
     await page.goto(`http://${network.nodes[0].api}/#9`);
     await waitForText("#ceremony-error", "epoch 9");
