@@ -19,3 +19,19 @@ The first idea was to put `confirm-takeover` into the copy. An operator who trie
 active instead, so the rules of a spare apply, and no new state exists.
 
 A stopped directory of an earlier format is refused: opening the copy would upgrade it, and the operator wanted it for a rollback.
+
+## Review
+
+A model that wrote none of this ran the command on four real nodes: before and during a ceremony, as root for another user, interrupted, killed, onto a full disk, and with odd paths.
+A backup from the lead time of epoch 2 restored the share and rounds of epoch 1 while two peers were paused, and had the share of epoch 2 10.5 s after they resumed.
+
+| Finding | Now |
+|---|---|
+| An output on the node's file system used its last bytes. That node survived only because it allocated nothing then. | Each copied file leaves 64 MiB free, the node's own copy too. |
+| A restore closed `api-token` to the group through which the systemd recipe lets the chain node read it. | The group's right to read is kept. |
+| Of three concurrent backups, one lost its copy of the database to another. | A lock refuses the later ones at once. |
+| `link/../name` was read lexically, and went to another directory. | It is resolved as the data directory is. |
+| An output named `transcripts/3.transcript` kept the node from starting. | The node's subdirectories are refused. The data directory itself is allowed, because a container can write nowhere else. |
+| A follower's directory gave only "no readable database". | The error names `tuvara run`. |
+| `rounds` as a link to another disk fails with "path escapes from parent". | Unchanged: root must not follow the links of the node's user. |
+| SIGKILL leaves `OUTPUT.partial-*`. | Documented. |

@@ -6,3 +6,16 @@
 | `TestHealthyNetworkRaisesNothing` | The second address that its nodes publish now leads to them, through a proxy. It had not failed. | A closed address beside a working one is now a condition. |
 | The health check of `test/promises` | It allows `address_partly_unreachable`. It had not failed. | The scenarios publish closed addresses. |
 | The goal of `test/promises` that all conditions clear | It accepts `address_partly_unreachable` if that names only the closed port which the scenario has published. Any other condition, or a working address in that one, still fails it. | **It failed first,** on seven nodes, whose condition was true. I had changed only the list of possible conditions. |
+
+## Independent check
+
+By a model that wrote none of these changes, from reading the commits c01fe15d and a0111808.
+
+| Row | Verdict |
+|---|---|
+| `TestHonestProcessesAgreeOnKey` | **As strict.** The search only gains a condition; no assertion, limit or timing changed, and "had no occasion to act" still fails the test. That failure was the test's, because the key formed. The attack is stronger, since the malicious proposal now always counts. Real processes no longer see a malicious proposal with a losing ticket in the first lottery. |
+| `TestHealthyNetworkRaisesNothing` | **As strict.** It still allows no condition, and now also guards against a false `address_partly_unreachable`. That a closed second address raises no other condition moved to the scenario `one-closed-port`, which expects exactly this one. |
+| `test/promises` | **As strict** for every earlier code. The new one is allowed on all nodes, so this check cannot find a false alarm of it; the row above does. |
+
+That reviewer changed one test: in `TestBackupOfStoppedNodeKeepsTokenAndOwnerAndChangesOnlyTheCopy` the source's token has mode 0600 instead of 0640, because
+a backup now keeps the group's right to read it. `TestBackupKeepsTheGroupsAccessToTheToken` requires both modes exactly.
