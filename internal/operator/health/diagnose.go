@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"syscall"
 	"strings"
 
 	"github.com/tuvara-chain/tuvara/api"
@@ -46,7 +47,7 @@ func Diagnose(facts Facts, listed []api.Condition, keyFile string) []api.Check {
 			checks = append(checks, gradeCondition(condition))
 		}
 	}
-	return slices.Insert(checks, 1, checkKeyFile(keyFile))
+	return slices.Insert(checks, 1, checkKeyFile(keyFile, os.Geteuid()))
 }
 
 // listUndelayedConditions returns every finding. A symptom names its cause and has the cause's action.
@@ -101,7 +102,7 @@ func gradeLastProbe(facts *Facts) api.Check {
 }
 
 // checkKeyFile grades what the next start would find. The running node does not need the file, so this is no condition.
-func checkKeyFile(path string) api.Check {
+func checkKeyFile(path string, userID int) api.Check {
 	check := api.Check{Name: "key_file", Result: api.CheckFailed}
 	info, err := os.Stat(path)
 	if err != nil {
@@ -112,7 +113,9 @@ func checkKeyFile(path string) api.Check {
 	mode := info.Mode().Perm()
 	check.Detail = fmt.Sprintf("the key file has mode %04o", mode)
 	check.Action = fmt.Sprintf("Run `chmod 600` on %q. Replace the key if another user may have read it.", path)
-	if mode&0o077 == 0 {
+	// A Kubernetes Secret belongs to root, so the node can read it only through its group.
+	needsGroup := userID != 0 && int(info.Sys().(*syscall.Stat_t).Uid) != userID
+	if mode&0o077 == 0 || (needsGroup && mode&0o027 == 0) {
 		check.Result = api.CheckPassed
 		check.Action = ""
 	} else if mode&0o027 == 0 {
