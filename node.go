@@ -55,7 +55,7 @@ type Node struct {
 	connections  routing.Connections
 	events       events.Broker
 	members      *health.MemberMonitor
-	monitor      monitor.Monitor
+	monitor      *monitor.Monitor
 	summaries    views.SummaryCache
 
 	apiEndpoint, metricsEndpoint apiserver.Endpoint

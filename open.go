@@ -5,6 +5,7 @@ import (
 	"context"
 	"log/slog"
 
+	"github.com/tuvara-chain/tuvara/internal/operator/monitor"
 	"github.com/tuvara-chain/tuvara/internal/system/clock"
 	"github.com/tuvara-chain/tuvara/internal/system/keyfile"
 	"github.com/tuvara-chain/tuvara/internal/system/logqueue"
@@ -30,7 +31,7 @@ func OpenContext(ctx context.Context, config Config) (*Node, error) {
 	if err := systemClock.Validate(); err != nil {
 		return nil, err
 	}
-	n := &Node{config: config, logQueue: logQueue, clock: systemClock}
+	n := &Node{config: config, logQueue: logQueue, clock: systemClock, monitor: monitor.New()}
 	if config.WallClock != nil {
 		n.clock = clock.ReplaceWall(n.clock, config.WallClock)
 	}

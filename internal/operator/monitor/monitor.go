@@ -86,6 +86,9 @@ type secondProcess struct {
 	expiresAt time.Duration
 }
 
+// New must precede the services, whose callbacks can run as soon as they exist.
+func New() *Monitor { return &Monitor{epochChanges: make(chan struct{}, 1)} }
+
 // Open registers the gossip topic of the health reports, and examines the host. The services must not run yet.
 func (m *Monitor) Open(config Config) error {
 	m.Config = config
@@ -93,7 +96,6 @@ func (m *Monitor) Open(config Config) error {
 	m.prober = health.NewProber(m.Clock, m.Gossip.CheckReachability)
 	m.exchange = health.NewExchange(func(link gossip.LinkID, payload []byte) { m.Gossip.SendTopic(link, gossip.TopicHealth, payload) })
 	m.Gossip.RegisterTopic(gossip.TopicHealth, m.exchange)
-	m.epochChanges = make(chan struct{}, 1)
 	m.hostMeter = health.NewHostMeter()
 	return m.examineHost()
 }
