@@ -9,13 +9,14 @@
 
 ## Independent check
 
-By a model that wrote none of these changes, from reading the commits c01fe15d and a0111808.
+By a model that wrote none of these changes, from reading the commits c01fe15d, a0111808 and c8596fb3.
 
 | Row | Verdict |
 |---|---|
 | `TestHonestProcessesAgreeOnKey` | **As strict.** The search only gains a condition; no assertion, limit or timing changed, and "had no occasion to act" still fails the test. That failure was the test's, because the key formed. The attack is stronger, since the malicious proposal now always counts. Real processes no longer see a malicious proposal with a losing ticket in the first lottery. |
 | `TestHealthyNetworkRaisesNothing` | **As strict.** It still allows no condition, and now also guards against a false `address_partly_unreachable`. That a closed second address raises no other condition moved to the scenario `one-closed-port`, which expects exactly this one. |
-| `test/promises` | **As strict** for every earlier code. The new one is allowed on all nodes, so this check cannot find a false alarm of it; the row above does. |
+| The health check of `test/promises` | **As strict** for every earlier code. The new one is allowed on all nodes, so this check cannot find a false alarm of it; the rows above and below do. |
+| Its goal that all conditions clear | **As strict.** The condition was true. The pattern matches only a message whose whole list is the published closed port, and a reply without `conditions` still fails. |
 
 That reviewer changed one test: in `TestBackupOfStoppedNodeKeepsTokenAndOwnerAndChangesOnlyTheCopy` the source's token has mode 0600 instead of 0640, because
 a backup now keeps the group's right to read it. `TestBackupKeepsTheGroupsAccessToTheToken` requires both modes exactly.
