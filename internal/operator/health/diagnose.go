@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"os"
 	"slices"
-	"syscall"
 	"strings"
+	"syscall"
 
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/internal/system/diskio"
