@@ -71,4 +71,4 @@ five: signing in standby, forgetting an unsynced round, free extra signatures, n
 ## First run on real processes
 
 With 150 processes and 11 members on three busy cores, non-members served a round after 121 ms (p50) and 238 ms (p99), for 607 wire
-bytes. [Network performance](../docs/performance/network.md#rounds-on-2000-processes) has the commands for a run at full size, and had its figures until 7b5b1aa.
+bytes. `docs/performance/network.md` had the commands and figures of a run at full size at 7b5b1aa.

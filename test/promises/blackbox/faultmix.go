@@ -10,7 +10,7 @@ import (
 // chainLag is how long after ceremony_start a lagging chain node delivers the announcement.
 const chainLag = 3 * time.Second
 
-// A malicious member draws one strategy from each group. docs/testing.md describes them.
+// A malicious member draws one strategy from each group. Package ceremonysim defines them.
 var strategyGroups = [][]string{
 	{"bad_share_for_one", "bad_share_for_many", "malformed_dealing/commitment_off_curve", "rogue_key", "commitments_outside_subgroup",
 		"two_dealings", "alternating_dealings", "withheld_dealing"},

@@ -9,7 +9,7 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/protocol/beacon"
 )
 
-// CPU times on one core, from docs/performance/network.md.
+// Measured CPU times on one core.
 const (
 	signTime          = 1100 * time.Microsecond
 	furtherShareTime  = 200 * time.Microsecond

@@ -84,7 +84,7 @@ func listFrameClasses() []string {
 	return classes
 }
 
-// listParameterGroups declares the search space. docs/testing.md explains each parameter.
+// listParameterGroups declares the search space. README.md explains each parameter.
 func listParameterGroups() []parameterGroup {
 	groups := []parameterGroup{
 		{{"missing_links", strings.Fields("0 0.5 1 2")}},
