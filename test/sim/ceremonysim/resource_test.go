@@ -36,6 +36,8 @@ var loadScenarios = map[string]loadScenario{
 	"thin_links":           combineScenarios(useSeparateMachines, limitLinks(4, 25, 25)),
 	"thin_uplinks":         combineScenarios(useSeparateMachines, limitLinks(4, 10, fastLinkMegabits)),
 	"thin_links_stop":      combineScenarios(useSeparateMachines, limitLinks(4, 25, 25), stopThird),
+	"links_1":              combineScenarios(useSeparateMachines, limitLinks(1, 1, 1)),
+	"thin_links_1_stop":    combineScenarios(useSeparateMachines, limitLinks(4, 1, 1), stopThird),
 	"shared_links":         combineScenarios(useSeparateMachines, shareThinLinks),
 	"shared_links_stop":    combineScenarios(useSeparateMachines, shareThinLinks, stopThird),
 	"shared_links_restart": combineScenarios(useSeparateMachines, shareThinLinks, cutPower),
