@@ -127,3 +127,7 @@ That plan pauses members of weight `f`, and sets a further member's clock back b
 
 The honest candidates then weigh less than `t`, and other members deal only after the dealing window. Asking them after the second timeout would shorten that, but then a congested committee of 2,000 could all deal.
 I left it. Without a wrong clock or a slow link, and with two lotteries lost per stage, a search of 640 plans at 19 members found at most 12.1 s.
+
+With all of 512 members dealing, the search's worst attack has a delay of 13.8 s at 3bae2fa2, and had 13.7 s before. The target is 15.
+
+**Not measured:** 2,000 members. Their links alone exceeded the seven CPU-minutes that I gave the simulation.
