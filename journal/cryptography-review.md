@@ -127,7 +127,8 @@ authority of a chain without `x/gov`, and the Go version that v0.55.2 needs.
 ## Third review: before the freeze
 
 This review is model-made too, and no audit. The reviewer wrote none of the code, except the fixes that the table marks as its own; nobody else has reviewed those.
-It covers cryptography, signed bytes, and voting and signing rules from 3553d582 to **a61424d0**.
+It covers cryptography, signed bytes, and voting and signing rules from 3553d582 to **c3c751ec**.
+The experiments ran with Go 1.26.8. With 1.27.3 I repeated the check under Valgrind, and the tests of the arithmetic, attestations, Go clients and transcript files.
 
 **Result.** No finding is open. No fix changed a signed byte. I found no forgery, no leak of a secret, no way to two keys, and no way for `f` members to disqualify an honest dealer or to keep a member from its share.
 
@@ -151,6 +152,7 @@ It covers cryptography, signed bytes, and voting and signing rules from 3553d582
 | No wait for reports | If one honest voter of a quorum held `q` valid reports, or else each held its own, `t` honest members have valid shares of each qualified dealing. Only a complaint makes an entry valid. The model changed in the same commit as the code, and both limit the early vote to round 0 | `spec/values.pml` and its mutations. Whether a member waits depends on its workers, but the simulator gives all the same number. With a random half waiting, 600 new seeds of the random scenarios passed, and `TestSearch` stayed within G12 |
 | Readiness, lottery fetches, remainders | They change when a member votes or fetches, not for what. The pause of remainders still ends after 5 s | The 23 seeded bugs of readiness, availability, the winner's fetch, aggregation and attestations are detected |
 | Handovers and messages | The bytes are the specified ones. Their lengths 123 and 90 differ from 32 and 47. The ceremony ID binds chain and epoch. No frame makes a claim due. One guard requires the synced release, which a restart restores | `spec/attestation.pml` and its mutations; 1,501 seeds of `attestationsim` |
+| `Driver.ReleaseBlock`, G11 | It releases only the final block's round, which earlier blocks have fixed. A reassignment starts at the next block's round, so it uses no released one | Read only |
 | Clients | Each checks the subgroup, the identity and the one encoding, so a round has one randomness. TypeScript's weights are secret and have 64 bits, and a key of a batch is trusted only after its own handover. Without a key, a relayer can add only true epochs, so it cannot push the newest out of the window | The vectors in Go, Node.js, Chromium and the EVM |
 | Follower | Every reply is verified or derived from signed fields. An announcement is validated before its hash is compared, so it has no field that the hash omits | Its tests with altered replies |
 | Direct I/O | The sync follows the write as before, and the head follows the sync. A start syncs before it reads. A stale cached page fails its checksum, and the repair drops the cache first | `test/powerloss` on ext4; the tests of `transcriptfile` and `diskio` on tmpfs, and on ramfs, which refuses `O_DIRECT` |
@@ -168,7 +170,7 @@ It covers cryptography, signed bytes, and voting and signing rules from 3553d582
 
 I read every changed or removed line of the tests from b7c8c32d on, except `test/malicious`. The entries of [attestations](replaced-tests/attestations.md), [follower](replaced-tests/follower.md), [pacing](replaced-tests/pacing.md),
 [reports](replaced-tests/reports.md) and [transport](replaced-tests/transport.md) are as strict as before, or follow a replaced rule. `TestAdoptedReportWithoutItsComplaintAllowsNoPrevote` still fails with finding 7 planted.
-These changes were in no list:
+These changes were in no list when I read them; [stall](replaced-tests/stall.md) and [cpu](replaced-tests/cpu.md) now have most:
 
 | Change | Judgement |
 |---|---|
@@ -181,3 +183,6 @@ These changes were in no list:
 | `TestHolderWithDamagedDealingsListsItsEvidence` | Stricter: it was an expected failure. |
 | `TestLeakedKeyCannotMakeTheActiveCommitteeSign` restores its handover from the disk | The same assertion; the fix of finding 11 refuses that handover from a peer. |
 | `test/promises` allows the condition `address_partly_unreachable` | A new code, with the causes of the allowed `address_unreachable`. |
+| Its goal that all conditions clear accepts that condition | Changed after a failure, and right: the pattern admits one address, of the form of the scenario's closed port. |
+
+The later lists [check](replaced-tests/check.md) and [limits](replaced-tests/limits.md) are right too. In the new scenario, the restored node may answer `sign` with 409 for the rest of the run; only its status must show the end of standby.
