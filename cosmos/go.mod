@@ -20,7 +20,7 @@ require (
 	github.com/golang/protobuf v1.5.4
 	github.com/grpc-ecosystem/grpc-gateway v1.16.0
 	github.com/spf13/cobra v1.10.2
-	github.com/tuvara-chain/tuvara v0.0.0-20270110163735-36f550d813e1
+	github.com/tuvara-chain/tuvara v0.0.0-20270110201419-853157c2d86e
 	google.golang.org/genproto/googleapis/api v0.0.0-20260526163538-3dc84a4a5aaa
 	google.golang.org/grpc v1.83.2
 	google.golang.org/protobuf v1.36.11

@@ -540,3 +540,49 @@ The database holds 2,000 address records. On a disk that is limited to 20 operat
 | 30 of 160 bytes, scattered keys | 22.0 | 131 |
 | 30 of 160 bytes, ascending keys | 8.9 | 56 |
 | 3 of 10,000 bytes, scattered keys | 10.5 | 150 |
+
+## Four cores per member, full burn
+
+A first epoch without a beacon: 150 members, each on its own AMD EPYC virtual machine, in three regions with 1% packet loss between them. "Release" is commit 1fc052b
+and "now" is 2041863; their runs alternated. In the second scenario 49 members are stopped as soon as they hold half of the reports.
+
+A member's **excess** is its time to key minus its **floor**: 93.75 s of burn per core, plus its machine's steal time. No key exists before a quorum has burned,
+so a floor below the `q`-th lowest is raised to it. A **bare burn** is the same work without a node: `go -C bench run ./floor -workers 4`.
+
+| Scenario | Version | Time to key, s | Median excess, s | Worst excess, s |
+|---|---|---|---|---|
+| A bare burn on all machines, one run | | 98.3 | 1.8 | 2.6 |
+| Nobody faulty | Release | 100.7, 102.4, 100.1 | 4.1, 4.1, 4.1 | 4.4, 5.1, 4.8 |
+| | Now | 99.0, 102.1, 99.7 | 2.8, 2.8, 2.7 | 3.1, **4.4**, 3.9 |
+| 49 stopped | Release | 100.3, 102.5, 101.0 | 4.8, 6.3, 5.2 | 4.8, 6.6, 5.3 |
+| | Now | 98.7, 99.1, 100.6 | 3.7, 3.4, 3.6 | 3.9, 3.5, 3.7 |
+
+The target is 1.5 s above the bare burn. The worst member is 0.5 to 1.8 s above the worst bare burn, and 1.3 to 2.6 s above the median one.
+The median member finishes its burns within 0.3 s of the median bare burn. Without faults the slowest member is a machine that is still
+burning when the others have the key. A member's node uses 1.5 CPU-seconds beside its 375 s of burn.
+
+![Each member's phases with 49 members stopped](reports/four-cores.svg)
+
+### Power loss during the burn
+
+The delay beyond a downtime of 3.3 s, against an undisturbed member of the same ceremony. The target is one burn plus 1.5 s, so 4 s.
+
+| Two members' delays, s | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Release | 3.0, 3.0 | 2.4, 2.5 | 3.0, 3.1 |
+| Commit 784c05a | 0.8, 3.3 | 1.5, 1.5 | 1.9, 2.0 |
+
+The versions ran at the same time, and swapped machines after each run. Only these three four-core members burned. The other 147 shared one
+machine, 160 ms away, so a restarted member was not needed for the key.
+
+## A member's restart and replies
+
+`bench/member`, on one core.
+
+| At 1,000 members, seconds | 0d262b3 | 510651f |
+|---|---|---|
+| `-restart vote`, with an empty page cache: until the API replies | 0.31, 0.32, 0.40 | 0.15, 0.15, 0.18 |
+| The same, until the key | 4.37, 4.50, 4.63 | 3.70, 3.36, 3.24 |
+| `-poll`: the slowest reply of status, health or metrics | 0.73, 0.43, 1.08 | 0.83, 0.38, 0.66 |
+
+At 13ff459 the slowest reply of three runs took 0.43 s, with `-burn 10ms` 0.46 s, and in the first 40 s of the default burn 0.27 s.
