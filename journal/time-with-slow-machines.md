@@ -57,13 +57,13 @@ These runs contain all changes together. Each one's own gain is in the entries o
 
 ## What stands in the way
 
-No row is within twice its limit: the last member of 512 needs 2.5 to 4.6 times that, and of 1,000 eleven times and more.
+No row is within twice its limit: the last member of 512 needs 2.5 to 4.6 times that, and of 1,000 ten times and more.
 
-1. **At 512 the tail is the thin links.** All of the last tenth have one. The key needs 5.8 MB of parts, but by a second later they had received 16 MiB, so remainders probably still share the link with parts,
+1. **At 512 the tail is the thin links.** Nearly all of the last tenth have one. The key needs 5.8 MB of parts, but by a second later they had received 16 MiB, so remainders probably still share the link with parts,
    above all where eight members share one. That is not traced. They also had about 1 s more steal time.
 2. **With a third stopped, everybody waits for the slowest machine in each step.** The median member has verified after 2.4 to 3.1 s, and is then idle for most of another 2 to 3 s.
 3. **At 1,000 the tail is five machines of 125.** The same five were last in all three handovers that I examined, 8 to 12 s without a fault and 28 to 32 s after the power loss, where the sixth needed 8 and 20.5.
-   One had 45 to 53% steal time. The other four had 4 to 23%, but used 1.6 to 2.1 times a typical machine's CPU time, also in the lead time, whose work is the same everywhere. So they were slower under load,
+   One had 45 to 53% steal time. The other four had 4 to 23%, but used 1.7 to 2.2 times a typical machine's CPU time even in the lead time, whose work is about the same everywhere. So they were slower under load,
    which steal time does not show. The median machine was a fifth slower than in the first run. I suspected the newer commit or toolchain; on idle cores `bench/member` gave 2.3 to 2.5 CPU-seconds against
    2.4 to 2.9 for the older one, and in one pair on busy cores 3.3 against 2.8.
 4. **A power loss of 1,000 costs 8.4 CPU-seconds instead of 4.5,** and the cores are idle for 15% of the time. A machine at half speed cannot do that in 15 s. The additional work is a second mesh of
@@ -83,8 +83,8 @@ Threshold dealers, one run each, at bb926764 and, for 150 members, 9583de30.
 | | 49 stop | 52 | 130 | 162 / 162 / 162 | 9.4 / 9.4 / **9.5** | 3 |
 
 **The cores are no longer idle during the burn:** 0% instead of 2 to 4%. What remains above the floor is work on the member's one core. With the heaviest down, the tunnels and other nodes took 28 s of the
-median member's core, and its own rounds and checks 16 s. The ceremony's waits are 4.8 s before the burn, which overlap with it, and 0.7 s after the slowest member's. A round every 400 ms costs about 10 ms,
-so on one core the rounds alone exceed these targets. The target would take a second core, or rounds at a tenth of their cost; they have since become [a quarter cheaper](round-cost.md).
+median member's core, and its own rounds and checks 16 s. The ceremony's waits are 4.8 s before the burn, which overlap with it, and 0.7 s after the slowest member's. A round cost the median member 7 to 10 ms,
+so on one core the rounds alone exceed these targets. The target would take a second core, or far cheaper rounds; they have since become [about a fifth cheaper](round-cost.md).
 
 **Both runs report failed checks.** All concern the 21 and 49 stopped members, which resumed 4 to 10 s before the end and needed the whole burn. They lack their share, and nine of them 6,209 rounds.
 Every other node's keys, shares and rounds verified, and nothing was wrong. The row with all dealers at 150 is not measured.
