@@ -39,6 +39,8 @@ type EpochState struct {
 	// Timeline lists the phase changes of the current process.
 	Timeline                 []api.PhaseChange
 	HasMesh, IsShareDeferred bool
+	// IsPruningTranscript means that the disk may already have the marker that Record still lacks.
+	IsPruningTranscript bool
 }
 
 // entry is an epoch in memory.
@@ -74,6 +76,7 @@ func (e *entry) buildState() EpochState {
 	return EpochState{
 		Stored:   Stored{Record: e.record, Announcement: e.announcement, Result: e.result},
 		Timeline: e.timeline, HasMesh: e.role.HasMesh, IsShareDeferred: e.isShareDeferred(),
+		IsPruningTranscript: e.storage.change == ChangePruneTranscript,
 	}
 }
 

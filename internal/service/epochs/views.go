@@ -165,6 +165,14 @@ func (m *Manager) GetView(number uint64) (View, error) {
 	}
 	status, projectedFinish := runner.GetStatus()
 	view := buildView(found)
+	if found.IsPruningTranscript {
+		// ListTranscript may already have replied that it is pruned.
+		record, err := m.catalog.readRecord(number)
+		if err != nil {
+			return View{}, err
+		}
+		view.IsTranscriptPruned = record.IsTranscriptPruned
+	}
 	if status.State == view.Status.State || (!hasCertificate(status.State) && !hasCertificate(view.Status.State)) {
 		view.Status = status
 		view.ProjectedFinish = projectedFinish
