@@ -101,3 +101,6 @@ the kernel can reclaim. The last 0.15 MiB per window is not in the live heap; I 
 
 That run failed 10 checks, for 6 rounds. A node sends no event for a round that it stores just before a kill, and the run read such rounds only at its end, when they were pruned. The limit of 24 handovers,
 which I had raised, existed for that. A run now reads them 24 epochs later.
+
+The repetition at c8596fb3, with 56 handovers and an adoption delay of 19 s, passed every check. Without the profiler, anonymous memory was 15.26, 15.46 and 15.51 MiB in the last three windows, and with it 16.85, 17.16 and 17.32.
+The garbage collector's goal was 8.1, 8.7 and 8.9 MiB there, but those few samples fell into different phases of the handovers. The heap profiles above precede the signed handovers.
