@@ -20,3 +20,10 @@ By a model that wrote none of these changes, from reading the commits c01fe15d, 
 
 That reviewer changed one test: in `TestBackupOfStoppedNodeKeepsTokenAndOwnerAndChangesOnlyTheCopy` the source's token has mode 0600 instead of 0640, because
 a backup now keeps the group's right to read it. `TestBackupKeepsTheGroupsAccessToTheToken` requires both modes exactly.
+
+## Failures that were the product's
+
+These tests are unchanged.
+
+- `TestEndlessRepliesAreReadAtABoundedRate` passed on Go 1.26.8 and always failed on 1.27.3, whose HTTP client drains up to 256 KiB of a closed reply. The follower now cancels the request first.
+- `TestPrunedTranscriptIsGone` failed on two busy cores, in 13 of 264 runs. The transcript's route read the marker from the disk, before the epoch's view had it in memory. After the fix 265 runs passed.
