@@ -27,3 +27,8 @@ These tests are unchanged.
 
 - `TestEndlessRepliesAreReadAtABoundedRate` passed on Go 1.26.8 and always failed on 1.27.3, whose HTTP client drains up to 256 KiB of a closed reply. The follower now cancels the request first.
 - `TestPrunedTranscriptIsGone` failed on two busy cores, in 13 of 264 runs. The transcript's route read the marker from the disk, before the epoch's view had it in memory. After the fix 265 runs passed.
+- `TestStandbyCompletesQuorumAfterPowerLoss` once missed its 30 s. A peer sent no reply to a probe if its link to the dead process closed while it waited there, because it might have been evicted. That link times out
+  at about that moment. One silent peer makes a round last 12 s, and with all three silent it does not count. Only an eviction now suppresses the reply, and a unit test failed before that change.
+  The failed run kept no log of the spare, so this cause is inferred: 40 runs took 18 to 24.5 s before, and 80 took 18 to 22.3 s after.
+
+`TestLateMembersDoNotEscalateOnFreeCores` failed once, in the seconds in which I had started those 80 runs on its cores. It needs idle cores, and nothing changed.

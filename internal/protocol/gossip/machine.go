@@ -313,6 +313,7 @@ func (m *Machine) HandleLinkOpened(info LinkInfo, firstMessage *Message) error {
 // HandleLinkClosed removes a connection that failed or that the peer closed. It ignores an unknown id.
 func (m *Machine) HandleLinkClosed(id LinkID) {
 	if l := m.links.findLink(id); l != nil {
+		l.hasFailed = true
 		m.dialer.queueRedial(l.Peer, l.purpose)
 		m.links.removeLink(l)
 	}

@@ -37,6 +37,8 @@ type probeServer struct {
 type probeState struct {
 	// probeCount is the number of running probes and relays that the peer requested on the link.
 	probeCount int
+	// hasFailed means that the link has closed without an eviction by either end.
+	hasFailed bool
 }
 
 // relay is a probe that found no other active process, and whose challenge was sent to the remaining processes of the
@@ -87,8 +89,8 @@ func (s *probeServer) removeRelay(removed *relay) {
 	s.relays = slices.DeleteFunc(s.relays, func(r *relay) bool { return r == removed })
 }
 
-// expireRelays reports the result if a process has not answered on its link, which outlasts it if it hangs. A link that
-// has closed may have been evicted, so "nobody answered" could be false.
+// expireRelays reports the result if a process has not answered on its link, which outlasts it if it hangs, or fails meanwhile.
+// After an eviction of that link, "nobody answered" could be false.
 func (s *probeServer) expireRelays() {
 	for _, r := range slices.Clone(s.relays) {
 		if s.clock.now < r.expiresAt {
@@ -96,7 +98,7 @@ func (s *probeServer) expireRelays() {
 			continue
 		}
 		s.removeRelay(r)
-		if r.dialed != nil || !slices.ContainsFunc(r.pending, func(l *link) bool { return l.isClosed }) {
+		if r.dialed != nil || !slices.ContainsFunc(r.pending, func(l *link) bool { return l.isClosed && !l.hasFailed }) {
 			s.sendReply(r)
 		}
 	}
