@@ -56,7 +56,7 @@ type Config struct {
 	Workers int
 	// CPULimit is each worker's duty cycle, from 0.01 to 1. Verification takes 1/CPULimit times as long.
 	CPULimit float64
-	// RetainEpochs is the number of newest epochs with a key whose transcripts are kept (docs/handover.md).
+	// RetainEpochs is the number of newest epochs with a key whose transcripts are kept (docs/integrate/handover.md).
 	// Certificates and shares are never deleted.
 	RetainEpochs int
 

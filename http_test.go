@@ -186,14 +186,14 @@ func TestMetricsAreDocumentedAndDoNotGrowWithEpochs(t *testing.T) {
 			t.Errorf("%s went from %v to %v in a ceremony, expected an increase", series, first[series], second[series])
 		}
 	}
-	manual, err := os.ReadFile("docs/monitoring.md")
+	manual, err := os.ReadFile("docs/operate/monitoring.md")
 	require.NoError(t, err)
 	for series := range second {
 		if _, existed := first[series]; !existed {
 			t.Errorf("the second epoch added the series %s", series)
 		}
 		if name, _, _ := strings.Cut(series, "{"); strings.HasPrefix(name, "tuvara_") && !strings.Contains(string(manual), "`"+name+"`") {
-			t.Errorf("docs/monitoring.md does not list %s", name)
+			t.Errorf("docs/operate/monitoring.md does not list %s", name)
 		}
 	}
 }

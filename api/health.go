@@ -11,7 +11,7 @@ type ConditionCode string
 // ConditionTakeoverUnconfirmed is reported only by nodes of earlier releases.
 const ConditionTakeoverUnconfirmed ConditionCode = "takeover_unconfirmed"
 
-// The health conditions; docs/monitoring.md says when each holds.
+// The health conditions; docs/operate/monitoring.md says when each holds.
 const (
 	ConditionDatabaseMissing          ConditionCode = "database_missing"
 	ConditionDiskStalled              ConditionCode = "disk_stalled"

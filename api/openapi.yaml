@@ -1011,7 +1011,7 @@ components:
       type: object
       required: [code, severity, message, action, since]
       properties:
-        code: {type: string, example: beacon_stalled, description: "Listed in docs/monitoring.md. Later versions may add codes."}
+        code: {type: string, example: beacon_stalled, description: "Listed in docs/operate/monitoring.md. Later versions may add codes."}
         severity: {type: string, enum: [warning, critical]}
         message: {type: string}
         action: {type: string, description: "What the operator should do."}

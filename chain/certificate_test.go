@@ -26,7 +26,7 @@ func TestDocumentedVectors(t *testing.T) {
 	if key, err := chain.VerifyCertificate(testChainID, announcement, failure); !errors.Is(err, chain.ErrEpochFailed) || key != (chain.Point{}) {
 		t.Errorf("failure certificate gives %s, %v; expected ErrEpochFailed", key, err)
 	}
-	page, err := os.ReadFile("../docs/certificate.md")
+	page, err := os.ReadFile("../docs/integrate/certificate.md")
 	require.NoError(t, err)
 	author, ceremonyID := announcement.Members[0].ID, announcement.CeremonyID(testChainID)
 	digest := chain.ResultDigest(success.Commitments, success.TranscriptHash)
@@ -40,7 +40,7 @@ func TestDocumentedVectors(t *testing.T) {
 		"Abort signature":          failure.Signatures[0].Signature[:],
 	} {
 		if row := fmt.Appendf(nil, "| %s | `%x` |", name, value); !bytes.Contains(page, row) {
-			t.Errorf("docs/certificate.md lacks the row %s", row)
+			t.Errorf("docs/integrate/certificate.md lacks the row %s", row)
 		}
 	}
 }

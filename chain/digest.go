@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// Domain tags. docs/certificate.md specifies the bytes under each; changing
+// Domain tags. docs/integrate/certificate.md specifies the bytes under each; changing
 // them requires a new protocol version.
 const (
 	// ConfirmationDomain tags a confirmation, whose payload is [Certificate.ComputeResultDigest].

@@ -33,7 +33,7 @@ func (e *WeightError) Error() string {
 // with replacement, in proportion to the remainders, so splitting a stake gains no expected weight.
 //
 // A weight above f is a [*WeightError]: giving the excess to others would favour an attacker. The stakes and their order
-// must be fixed before seed is known. docs/seats.md specifies the bytes.
+// must be fixed before seed is known. docs/integrate/seats.md specifies the bytes.
 func DrawSeats(stakes []*big.Int, seed Hash, totalWeight int) ([]int, error) {
 	if totalWeight < MinCommitteeSize || totalWeight > MaxTotalWeight {
 		return nil, fmt.Errorf("total weight is %d, expected %d to %d", totalWeight, MinCommitteeSize, MaxTotalWeight)

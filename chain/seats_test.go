@@ -22,7 +22,7 @@ func buildStakes(amounts ...int64) (stakes []*big.Int) {
 	return stakes
 }
 
-// test/interop recomputes the vectors from docs/seats.md.
+// test/interop recomputes the vectors from docs/integrate/seats.md.
 func TestDrawsMatchTheVectors(t *testing.T) {
 	data, err := os.ReadFile("testdata/seats.json")
 	require.NoError(t, err)

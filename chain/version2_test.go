@@ -21,7 +21,7 @@ func convertToVersion2(announcement *chain.Announcement, period chain.BeaconPeri
 }
 
 func TestDocumentedVersion2Vectors(t *testing.T) {
-	page, err := os.ReadFile("../docs/certificate.md")
+	page, err := os.ReadFile("../docs/integrate/certificate.md")
 	require.NoError(t, err)
 	announcement := parseSample(t, "announcement", chain.ParseAnnouncement)
 	success := parseSample(t, "success", chain.ParseCertificate)
@@ -33,7 +33,7 @@ func TestDocumentedVersion2Vectors(t *testing.T) {
 		"`result_digest` with the lists `[1, 2, 4]` and `[3]`": success.ComputeResultDigest(),
 	} {
 		if row := fmt.Appendf(nil, "| %s | `%s` |", name, value); !bytes.Contains(page, row) {
-			t.Errorf("docs/certificate.md lacks the row %s", row)
+			t.Errorf("docs/integrate/certificate.md lacks the row %s", row)
 		}
 	}
 }

@@ -1,5 +1,5 @@
 // Package dkg implements the mathematics of Joint-Feldman distributed key generation on BLS12-381: dealings,
-// publicly verifiable complaints, share recovery and the public polynomial. docs/cryptography.md specifies the bytes
+// publicly verifiable complaints, share recovery and the public polynomial. docs/design/cryptography.md specifies the bytes
 // and gives the soundness arguments.
 //
 // A member is named by its position in the committee, from 1. It holds as many consecutive shares as it has weight, and

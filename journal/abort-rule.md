@@ -12,7 +12,7 @@ deadline, and a member with two instances counted as malicious, so evidence agai
 
 ## Decision
 
-`docs/ceremony.md` lists the conditions. `spec/abort.pml` shows that the median clock, the `f` syncs, the wait for every
+`docs/design/ceremony.md` lists the conditions. `spec/abort.pml` shows that the median clock, the `f` syncs, the wait for every
 member that answers, and counting only syncs after the deadline are each necessary. Its first version also claimed that a
 failover never leaves evidence. Spin refuted that: an old machine that reaches only `f` malicious members after the deadline
 still aborts. The model now states that limit.

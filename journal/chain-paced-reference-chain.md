@@ -49,7 +49,7 @@ absent members, because `t` partial signatures on one message determine all othe
 Three networks at once on three cores, on a machine with a load average of 70 to 110, had 97.0 to 97.7% of the values in the next
 block, at `timeout_commit` 700 ms and 1.15 s per block; at 900 ms, 99.3 to 100%. Nearly all misses at 700 ms were during a ceremony,
 and one handover took 5 blocks to the inclusion of round 1. I take that for CPU contention among 60 processes: one network at a
-time missed none. [The current figures](../docs/reference-chain.md#measurements) are from those runs.
+time missed none. [The current figures](../docs/integrate/reference-chain.md#measurements) are from those runs.
 
 ## Failures and wrong guesses
 

@@ -24,7 +24,7 @@ These were compared by reasoning; only the last two were built.
 | **Rounds and pruning: a proven time runs on the monotonic clock, and jumps at once only for more than `f` peers** | Exactly `t` members of `3f+1`, with no other validator, resume 20 s after a restart. |
 
 A wrong own clock with `f` malicious peers looks exactly like a right one with `f` honest peers, so no rule separates them for
-ever. The 20 s are the time in which the honest peers connect, and `docs/guarantees.md` assumes that they then form the majority.
+ever. The 20 s are the time in which the honest peers connect, and `docs/design/guarantees.md` assumes that they then form the majority.
 
 Kept readings only move the clock forward. A suspended machine's monotonic clock stops, so afterwards every kept reading looks
 behind, and turning the clock back on their word would allow a late confirmation.

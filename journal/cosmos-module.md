@@ -42,7 +42,7 @@ It reads all accounts a second time, but there is no hook that could fail in ano
 
 ## Cost
 
-[The guide](../docs/cosmos-sdk.md#cost) has the table. A usual block costs 1.6 ms at any size, nearly all of it the pairing, while `x/staking` takes 27 to 30 ms at 4,000 validators.
+[The guide](../docs/integrate/cosmos-sdk.md#cost) has the table. A usual block costs 1.6 ms at any size, nearly all of it the pairing, while `x/staking` takes 27 to 30 ms at 4,000 validators.
 
 The first `IncludeShareProof` read the committee twice. Reading it once lowered one seat's proof from 1,339,044 to 755,506 gas with 4,000 validators. Most of the rest is still that record.
 

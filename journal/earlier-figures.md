@@ -5,7 +5,7 @@ virtual machines with Linux and Go 1.26. The commands and methods that are not r
 
 ## Simulated crashes and attacks
 
-The [sweep](../docs/testing.md#adversarial-search) lets `f` members crash, pause or be cut off in 348 combinations of moment and position at 19
+The [sweep](../docs/test/testing.md#adversarial-search) lets `f` members crash, pause or be cut off in 348 combinations of moment and position at 19
 members, and repeats the worst eight at 150. With 16 workers the worst excess is 0.96 s; the target is 1.5 s. The same sweep gives
 14.2 s on the ceremony of the previous release, 1fc052b.
 
@@ -95,14 +95,14 @@ Four alternating runs on 32 otherwise idle cores, after one discarded run each. 
 go test -tags e2e ./test/malicious -v -timeout 0 -parallel 2 -run AgreeOnKey -malicious.members=150 -malicious.lead=15s
 ```
 
-[The test](../docs/testing.md#malicious-members-against-real-processes) runs 101 honest processes and 49 malicious members per case. At commit
+[The test](../docs/test/testing.md#malicious-members-against-real-processes) runs 101 honest processes and 49 malicious members per case. At commit
 9310985, with two cases at a time on an 8-core machine, all 51 passed in protocol version 2, with a key after 7 to 55 s. In version 1,
 19 cases with malicious proposers, voters and dealers ran, and passed after 9 to 34 s.
 
 ## Floods
 
 The first two rows have the full burn, 252.5 s in all. The others have 200 ms, about 20 s in all, which is stricter: the
-attackers' full [budgets](../docs/transport.md#one-budget-per-validator) at the start are then a larger part of the time.
+attackers' full [budgets](../docs/design/transport.md#one-budget-per-validator) at the start are then a larger part of the time.
 
 | Pattern | Time to key, s | Ratio to unflooded | CPU time without the burn, s | Peak RSS, MiB |
 |---|---|---|---|---|
@@ -146,7 +146,7 @@ cd bench && go test ./ceremony -bench . -benchtime 1x -members 40 -lead 0s -spre
 | Evenly in the 10 s after it | 10.8 s | 0 |
 
 A late announcement therefore costs its delay. A dealer is left out only if it stays away for longer than the
-[readiness rule](../docs/ceremony.md#readiness) waits, which at the full burn is until the others have started their last burn,
+[readiness rule](../docs/design/ceremony.md#readiness) waits, which at the full burn is until the others have started their last burn,
 or `dealing_window`.
 
 ## Work per member
@@ -337,7 +337,7 @@ acknowledgements, but without handshakes. Frames count both directions. A range 
 | A third of the validators forward nothing | 554-578 | 3.2-3.3 | 229-243 ms | 1.6 s | 8.4-16.8 s |
 
 The busiest inner node of the tree has 18 frames and 4 KB per change. An idle node sends 91 bytes per second, and dials
-once in 15 minutes. The idle figures on this page exclude the [reachability check](../docs/monitoring.md#health-conditions), which adds a handshake per 30 s at each end,
+once in 15 minutes. The idle figures on this page exclude the [reachability check](../docs/operate/monitoring.md#health-conditions), which adds a handshake per 30 s at each end,
 or an estimated 170 bytes per second. With 10,000 validators a change costs 444 bytes, and p99 is 459 ms (commit 847ca2c).
 
 | Event | Until every record is durable everywhere | Target |
@@ -359,7 +359,7 @@ or an estimated 170 bytes per second. With 10,000 validators a change costs 444 
 | 330 | 375 / 601 | 42 KB | 49 | 10.9 s |
 | 170 | 1,371 / 10,580 | 310 KB | 52 | 18.2 s |
 
-At 170, some members have too few idle peers to become [quiet](../docs/gossip.md#busy-nodes). Each change of a member's own
+At 170, some members have too few idle peers to become [quiet](../docs/design/gossip.md#busy-nodes). Each change of a member's own
 addresses adds a commit.
 
 ### Changed public IPs
@@ -404,7 +404,7 @@ goes from 21.3 to 22.2 MiB, and disk use grows by about 7 KiB per epoch.
 
 ### 2,000 processes on 300 machines
 
-Start a [testnet](../docs/testnet.md) with `--burn 0s`, and inject faults after `watch` prints `fault window open`. `check` takes each
+Start a [testnet](../docs/test/testnet.md) with `--burn 0s`, and inject faults after `watch` prints `fault window open`. `check` takes each
 fault's Unix times in seconds, with `:restart` if nodes restarted, and exits with status 1 if G7 or G8 was violated.
 
 ```sh
@@ -441,7 +441,7 @@ Commit 0353aeb. One process with an empty disk fetches a full table from four se
 | Peak RSS | | 51 MiB |
 | Restart with that table | | 0.3 to 0.4 s |
 
-For a whole network, start a [testnet](../docs/testnet.md) with `--burn 0s`, the seeds last, and run these on each host. `tables` times the
+For a whole network, start a [testnet](../docs/test/testnet.md) with `--burn 0s`, the seeds last, and run these on each host. `tables` times the
 cold start. With `--follow`, it also times the last change, as after a heal, and prints a digest of the tables. `handover` announces two
 epochs, and checks each node's key and first round and each member's share. Digests and keys must be equal on all hosts.
 

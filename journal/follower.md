@@ -31,7 +31,7 @@ Round files also hold the handovers and messages, which have fixed sizes. bbolt 
 
 ## Cost
 
-`bench/readers`, with the conditions of docs/follower.md; 5,000 clients. Versions ran alternately.
+`bench/readers`, with the conditions of docs/integrate/follower.md; 5,000 clients. Versions ran alternately.
 
 | Subscribers, p99 from the release | ms |
 |---|---|

@@ -2,7 +2,7 @@
 
 CI runs these checks at small sizes. This file lists every run of them at committee 150, the failed ones included. The
 machines were 32-core AMD EPYC virtual machines, with data on tmpfs. "16 cores" means `taskset`, with another row's run on the
-other 16. The commands are in [testing](../docs/testing.md) and [network performance](../docs/performance/network.md).
+other 16. The commands are in [testing](../docs/test/testing.md) and [network performance](../docs/performance/network.md).
 
 | Check | Commit | Cores | Result |
 |---|---|---|---|

@@ -32,14 +32,14 @@ Global collectors, thresholds and retry delays do not depend on a peer's latency
 |---|---|---|
 | The release mark | Sends a round | Only a valid one counts, which needs an honest member's release. |
 | 404 or 503 after a start | Is the first gossip link, and withholds its rounds | The 404 comes before the round, and says only that it is not due here. |
-| The confirmed time | Reports a clock | Never ahead of the own clock. [`f` peers](../docs/beacon.md#schedule) advance it only if no honest majority connects in 20 s, and hold it back for longer than that only as half of the connected clocks. |
-| A round's delay at its collectors | Stays silent, or disconnects | Until the first [fallback](../docs/beacon.md#how-a-round-spreads) if all collectors are silent, and until the third, under 1 s, if the reserve collectors are too. The hash order changes with every round. |
+| The confirmed time | Reports a clock | Never ahead of the own clock. [`f` peers](../docs/integrate/beacon.md#schedule) advance it only if no honest majority connects in 20 s, and hold it back for longer than that only as half of the connected clocks. |
+| A round's delay at its collectors | Stays silent, or disconnects | Until the first [fallback](../docs/integrate/beacon.md#how-a-round-spreads) if all collectors are silent, and until the third, under 1 s, if the reserve collectors are too. The hash order changes with every round. |
 | Regional collectors and the two further links | Delays its acknowledgements, or is near and silent | A signer sends at most 24 frames. A region then falls back to the global collectors and the tree. |
 | The rate of backfill | Supplies a round first, and then no batch | The windows keep their rate. Each failure costs 0.5 s, and an invalid batch excludes its sender. |
 | A round's timers | Pushes earlier rounds slowly | Restarts end a fixed time after the round became due. |
 | The delay of a node without a release | Withholds pushes | One comparison interval per gossip link, on each hop. |
 | A retry's backoff | Withholds replies, or reconnects | Capped, and for a client's round below the client's timeout. Backfill's backoff never delays a current round. A reconnection repeats requests only to that peer, and is charged. |
-| Failed verifications | Sends an invalid signature, also a relayed one | The sender is logged, charged against its [budget](../docs/transport.md#one-budget-per-validator), and ignored for that epoch. |
+| Failed verifications | Sends an invalid signature, also a relayed one | The sender is logged, charged against its [budget](../docs/design/transport.md#one-budget-per-validator), and ignored for that epoch. |
 | The budget of a heavy member | Sends 192 bytes per share | All but the first share are refunded, once per round and only within 64 rounds of the due one. A frame of another length excludes its sender. |
 | Memory | Names rounds that are not current | A quota of rounds per peer, kind of message and priority. They expire within seconds. |
 | Signing ahead of the burn | Marks a request as urgent | Only due rounds that the node lacks, once each, within the peer's budget. |

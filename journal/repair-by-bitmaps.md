@@ -4,7 +4,7 @@
 
 Late was treated as lost. Every connection started a pass at once. An inventory listed a whole group's 32-byte hashes when one message differed, three or more holders were asked
 for each missing dealing, and eight relays each forwarded every body. After a [power loss of 1,000 members](time-after-the-deletions.md) the mean member received 91 MiB of inventories and 395 MiB
-of fetch replies for a transcript of 62 MiB. First dealings now [move by request](../docs/dissemination.md); this entry is about everything else.
+of fetch replies for a transcript of 62 MiB. First dealings now [move by request](../docs/design/dissemination.md); this entry is about everything else.
 
 ## What a sync compares
 

@@ -20,4 +20,4 @@ The dealer's coefficients and ephemeral secret are not blinded. A remote observe
 per process start, and blinding 150 more multiplications would cost about as much again.
 
 I did not measure leakage, with or without blinding: the argument is that no scalar repeats. It does not cover an attacker
-who reads both factors from one cache trace. `docs/cryptography.md` states that limit.
+who reads both factors from one cache trace. `docs/design/cryptography.md` states that limit.

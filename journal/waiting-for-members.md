@@ -62,7 +62,7 @@ Seconds to the last key. Each figure is one run, and other changes landed betwee
 | 512 members, 170 stop | Simulated | Real, without steal time | What the trace shows |
 |---|---|---|---|
 | Before | 23.2 | 18.7 | Rounds 0 to 3 |
-| Waiting by sources, with [requested dealings](../docs/dissemination.md) | 10.8 | | Round 0 decides. The last prevote comes at 8.6 s. Stage 2 waits 0 s for the stopped members, instead of 5. |
+| Waiting by sources, with [requested dealings](../docs/design/dissemination.md) | 10.8 | | Round 0 decides. The last prevote comes at 8.6 s. Stage 2 waits 0 s for the stopped members, instead of 5. |
 | Voting with parts; eight members share each thin link from here on | 6.4 | 12.9 | The last prevote comes at 5.2 s. The mean member sends no liveness check, instead of 2,273 checks and answers. |
 | Three steps | 5.8 | | The last prevote comes at 3.8 s, and the last report at 5.1 s. |
 

@@ -1,5 +1,5 @@
 // Package lightclient verifies a Tuvara beacon from one trusted key: it follows the handovers to later epochs, and checks
-// their rounds and messages. docs/clients.md states what that proves.
+// their rounds and messages. docs/integrate/clients.md states what that proves.
 //
 // Invariants: an epoch is trusted only if it is the first, or a trusted earlier epoch signed it; a trusted epoch never
 // changes; a call that fails adds no epoch without a valid handover. The package imports none of the node's dependencies.

@@ -1,5 +1,5 @@
 // Package verifier checks what a chain's state machine accepts from Tuvara nodes: registrations, certificates, beacon
-// rounds, threshold signatures and evidence. docs/verifier.md specifies the bytes.
+// rounds, threshold signatures and evidence. docs/integrate/verifier.md specifies the bytes.
 //
 // Invariants: every result is a deterministic function of the arguments, with no I/O, clock or randomness; each
 // encoding has one valid form and a bounded size; no input causes a panic. Error texts may change between versions,

@@ -35,7 +35,7 @@ func resolvePath(t *testing.T, pathInCheckout string) string {
 
 // readExample returns the guide's code block of a language.
 func readExample(t *testing.T, language string) string {
-	guide, err := os.ReadFile(resolvePath(t, "docs/clients.md"))
+	guide, err := os.ReadFile(resolvePath(t, "docs/integrate/clients.md"))
 	require.NoError(t, err)
 	match := regexp.MustCompile("(?s)```" + language + "\n(.*?)```").FindSubmatch(guide)
 	if match == nil {

@@ -1,4 +1,4 @@
-# Needs key.json, api-token and network.json in /etc/tuvara: see docs/deployment.md.
+# Needs key.json, api-token and network.json in /etc/tuvara: see docs/operate/deployment.md.
 services:
   tuvara:
     build:

@@ -1,4 +1,4 @@
-# One validator's node. It needs the Secret and the ConfigMap of docs/deployment.md, an image, and a public address.
+# One validator's node. It needs the Secret and the ConfigMap of docs/operate/deployment.md, an image, and a public address.
 apiVersion: apps/v1
 kind: Deployment
 metadata:

@@ -22,7 +22,7 @@ const (
 )
 
 // GossipFrame is the payload of every frame on a gossip connection. Its fields are independent, so that
-// everything one event causes shares a packet. docs/gossip.md describes the protocol and the limits.
+// everything one event causes shares a packet. docs/design/gossip.md describes the protocol and the limits.
 type GossipFrame struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Status *GossipLinkStatus      `protobuf:"bytes,1,opt,name=status,proto3" json:"status,omitempty"`

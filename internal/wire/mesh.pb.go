@@ -317,7 +317,7 @@ func (*CeremonyFrame_HeldPrevotes) isCeremonyFrame_Payload() {}
 
 func (*CeremonyFrame_DealingStatus) isCeremonyFrame_Payload() {}
 
-// SignedMessage is one statement of a member. docs/ceremony.md specifies the kinds and the signed bytes.
+// SignedMessage is one statement of a member. docs/design/ceremony.md specifies the kinds and the signed bytes.
 type SignedMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Kind  uint32                 `protobuf:"varint,1,opt,name=kind,proto3" json:"kind,omitempty"`

@@ -19,7 +19,7 @@
 
 **Open.** Without that file, the last case remains: `TestUndeclaredSpareOfValidatorWithoutRecordLacksVotingRight` is an expected failure.
 Such a spare has the same files, and gets the same answers, as a validator that joins with a copied key. So do spares that are most of the
-registry and a new network. Giving the right only to an unused key would close both, but every node of `docs/deployment.md` reads its key from
+registry and a new network. Giving the right only to an unused key would close both, but every node of `docs/operate/deployment.md` reads its key from
 a read-only directory, and would not vote until its operator confirmed. Not tried: a record without addresses, which earlier releases reject.
 
 A holder that runs again after the operator has confirmed that it is off keeps its right, while it cannot reach the spare.

@@ -21,4 +21,4 @@ cannot know whether its clock was corrected during the restart.
 A model that tested this fix lost votes at a plain restart, with two peers or before the first tick. Two clocks now suffice, because their upper median
 also withstands one false clock, and they count as soon as they are known: `TestTwoPeersDateRightAtOnce`.
 
-**Assumption.** A member cannot notice a slow clock if most of its peers' clocks are as slow; `docs/guarantees.md` assumes that most are right.
+**Assumption.** A member cannot notice a slow clock if most of its peers' clocks are as slow; `docs/design/guarantees.md` assumes that most are right.

@@ -7,7 +7,7 @@ spare's confirmation was number `q`, and the old machine's abort number `f+1`. B
 malicious, and the model had dropped the claim that Spin refuted.
 
 **Rule.** At most one data directory of a validator has the voting right. It signs proposals, votes and an abort only in ceremonies that start
-after it obtained the right, and a confirmation only while it has it. `docs/gossip.md` lists how the right moves, and `spec/failover.pml` shows
+after it obtained the right, and a confirmation only while it has it. `docs/design/gossip.md` lists how the right moves, and `spec/failover.pml` shows
 that each condition is necessary.
 
 - A new directory must read the validator's record before its own replaces that everywhere. So it withholds its record for one round trip.

@@ -27,4 +27,4 @@ The old rule: a chain node is behind if its peers claim higher blocks, and then 
 | `TestSelectionOfTheThirdReleaseCompletesAfterAShortHalt` | It writes the same halt into the status record. |
 | `TestEveryBlockHasOneVerifiedValueThroughFaults` | A failure certificate takes a majority, so `haltUntilCeremonyFails` waits for a committee with 4 of 7 running, not 3 or 4. The genesis file has `version.app`. The new value timeout is an hour, so its outages change no round, as before. `TestLostCommitteeIsReplacedWhileStakesChange` has a short one. |
 | `cmd/tuvara`: `TestUsageErrorsExitWithOne` | The suggestion for its typo also lists the new command `seats`. |
-| `docs/chain-integration.md`, the calls by hand | Two of four members are no majority, so the epoch is `timed_out`, and there is no failure certificate to verify. `cmd/tuvara`'s `TestVerifyExitCodes` still checks exit code 3. |
+| `docs/integrate/chain-integration.md`, the calls by hand | Two of four members are no majority, so the epoch is `timed_out`, and there is no failure certificate to verify. `cmd/tuvara`'s `TestVerifyExitCodes` still checks exit code 3. |

@@ -1,4 +1,4 @@
-// The notation of docs/certificate.md and docs/cryptography.md.
+// The notation of docs/integrate/certificate.md and docs/design/cryptography.md.
 import assert from "node:assert/strict";
 import { createHash } from "node:crypto";
 

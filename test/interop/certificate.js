@@ -1,4 +1,4 @@
-// A certificate verifier that follows docs/certificate.md and shares no code with Tuvara.
+// A certificate verifier that follows docs/integrate/certificate.md and shares no code with Tuvara.
 import assert from "node:assert/strict";
 import { createPublicKey, verify } from "node:crypto";
 import { decodeExactly, fromHex, joinBytes, sha256, toHex, toInteger, u16, u32, u64 } from "./bytes.js";

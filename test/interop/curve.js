@@ -1,4 +1,4 @@
-// The BLS12-381 constants of docs/cryptography.md.
+// The BLS12-381 constants of docs/design/cryptography.md.
 import { bls12_381 } from "@noble/curves/bls12-381.js";
 import { toInteger } from "./bytes.js";
 

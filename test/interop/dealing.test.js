@@ -1,4 +1,4 @@
-// Recomputes the DKG's golden vectors with @noble/curves from the formulas in docs/cryptography.md.
+// Recomputes the DKG's golden vectors with @noble/curves from the formulas in docs/design/cryptography.md.
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { hash_to_field } from "@noble/curves/abstract/hash-to-curve.js";

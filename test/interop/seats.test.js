@@ -1,4 +1,4 @@
-// Recomputes the vectors of the seat draws from the rules in docs/seats.md.
+// Recomputes the vectors of the seat draws from the rules in docs/integrate/seats.md.
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import vectors from "../../chain/testdata/seats.json" with { type: "json" };

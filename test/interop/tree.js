@@ -1,4 +1,4 @@
-// The hash tree over a dealing's ciphertexts, from docs/cryptography.md.
+// The hash tree over a dealing's ciphertexts, from docs/design/cryptography.md.
 import { joinBytes, sha256 } from "./bytes.js";
 
 const splitInHalves = (items) => [items.slice(0, items.length >> 1), items.slice(items.length >> 1)];

@@ -1,4 +1,4 @@
-// Decides every case of the verifier's vectors from the rules in docs/verifier.md, with no code from Tuvara.
+// Decides every case of the verifier's vectors from the rules in docs/integrate/verifier.md, with no code from Tuvara.
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { bls12_381 } from "@noble/curves/bls12-381.js";

@@ -1,6 +1,6 @@
 // Package tuvara is a Cosmos SDK module that gives every block a random value from Tuvara's beacon. The rules are those of
 // package chainstate. This package adds storage, the stakes of x/staking, messages, queries, and the delivery of values to
-// other modules. docs/cosmos-sdk.md is the guide.
+// other modules. docs/integrate/cosmos-sdk.md is the guide.
 //
 // Invariants:
 //   - The state depends only on the genesis file and the blocks. No ABCI call waits for the sidecar.

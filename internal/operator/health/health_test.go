@@ -50,7 +50,7 @@ func expectCodesAfter(t *testing.T, tracker *Tracker, facts *Facts, duration tim
 }
 
 func TestEveryRuleFollowsItsCausesAndIsDocumented(t *testing.T) {
-	manual, err := os.ReadFile("../../../docs/monitoring.md")
+	manual, err := os.ReadFile("../../../docs/operate/monitoring.md")
 	require.NoError(t, err)
 	for index, rule := range rules {
 		for _, cause := range rule.causes {
@@ -59,7 +59,7 @@ func TestEveryRuleFollowsItsCausesAndIsDocumented(t *testing.T) {
 			}
 		}
 		if row := fmt.Sprintf("| `%s` | %s | %d s |", rule.code, rule.severity, rule.delay/time.Second); !strings.Contains(string(manual), row) {
-			t.Errorf("docs/monitoring.md lacks the row %s", row)
+			t.Errorf("docs/operate/monitoring.md lacks the row %s", row)
 		}
 	}
 }

@@ -7,7 +7,7 @@ import (
 	"github.com/tuvara-chain/tuvara/chain"
 )
 
-// docs/guarantees.md states these figures.
+// docs/design/guarantees.md states these figures.
 func TestDelayBoundAt150Members(t *testing.T) {
 	const hopTime = 357500 * time.Microsecond
 	announcement := &chain.Announcement{Members: make([]chain.Validator, 150)}

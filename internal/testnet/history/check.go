@@ -31,7 +31,7 @@ const (
 // Guarantee names a guarantee.
 type Guarantee string
 
-// The guarantees, as docs/guarantees.md states them.
+// The guarantees, as docs/design/guarantees.md states them.
 const (
 	UniqueKey         Guarantee = "G1"
 	DurableSuccess    Guarantee = "G2"

@@ -1,5 +1,5 @@
-// Package reference is a second implementation of the formats and signature formulas of docs/certificate.md,
-// docs/verifier.md and docs/beacon.md, for the checkers. It imports no package of this module, which the linter enforces,
+// Package reference is a second implementation of the formats and signature formulas of docs/integrate/certificate.md,
+// docs/integrate/verifier.md and docs/integrate/beacon.md, for the checkers. It imports no package of this module, which the linter enforces,
 // so it cannot share a mistake with the node's code.
 package reference
 

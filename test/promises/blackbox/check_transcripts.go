@@ -88,7 +88,7 @@ func verifyMessage(a announcement, m reference.SignedMessage) bool {
 	return a.GetShareIndex(m.Author) > 0 && bytes.Equal(m.Hash, reference.HashParts(signed)) && ed25519.Verify(reference.DecodeID(m.Author), signed, m.Signature)
 }
 
-// isValid follows docs/verifier.md, except that it does not decide whether a complaint is true.
+// isValid follows docs/integrate/verifier.md, except that it does not decide whether a complaint is true.
 func (e evidence) isValid(a announcement) bool {
 	if len(e.Messages) != 2 || !verifyMessage(a, e.Messages[0]) || !verifyMessage(a, e.Messages[1]) {
 		return false

@@ -13,7 +13,7 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/testnet/reference"
 )
 
-// This file implements those formulas of docs/cryptography.md, docs/beacon.md and docs/handover-proofs.md that package reference lacks.
+// This file implements those formulas of docs/design/cryptography.md, docs/integrate/beacon.md and docs/integrate/handover-proofs.md that package reference lacks.
 
 func (a announcement) listShareIndexes(ids []string) (indexes []int) {
 	for _, id := range ids {

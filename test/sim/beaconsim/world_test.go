@@ -12,7 +12,7 @@ import (
 	"github.com/tuvara-chain/tuvara/test/sim"
 )
 
-// Gossip's topology, as docs/gossip.md specifies it.
+// Gossip's topology, as docs/design/gossip.md specifies it.
 const (
 	randomLinkCount      = 7
 	parentRankDivisor    = 8

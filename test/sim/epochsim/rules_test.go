@@ -12,7 +12,7 @@ import (
 // maxWaitingMeshCount is the number of last chain-paced epochs that have a mesh while they wait for their first round.
 const maxWaitingMeshCount = 16
 
-// expectedRole is what docs/handover.md says of one epoch. It is derived from all epochs, without package handover's plan.
+// expectedRole is what docs/integrate/handover.md says of one epoch. It is derived from all epochs, without package handover's plan.
 type expectedRole struct {
 	lifecycle.Record
 	hasStarted, isSuperseded, isActive, hasMesh bool
