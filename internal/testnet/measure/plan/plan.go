@@ -144,6 +144,10 @@ func (p *Plan) ListEpochs() []Epoch {
 		epoch.StartAt = announceAt + p.LeadTime
 		epoch.AdoptAt = epoch.StartAt + cmp.Or(handover.AdoptionDelay, p.AdoptionDelay)
 		announceAt = epoch.AdoptAt + p.IdleTime
+		if handover.Fault.IsPause() && p.Burn > 0 {
+			// Paused members burn only after the adoption, and get as much time for it as the others had.
+			announceAt += epoch.AdoptAt - epoch.StartAt
+		}
 		epoch.EndAt = announceAt
 		if index > 0 {
 			epochs[index-1].EndAt = epoch.AdoptAt

@@ -34,6 +34,19 @@ func TestEveryBlockReleasesOneRoundOfOneEpoch(t *testing.T) {
 	}
 }
 
+func TestPausedMembersGetTimeForTheirBurn(t *testing.T) {
+	handovers, err := ParseHandovers([]string{"kill-all", "stop:7s"})
+	require.NoError(t, err)
+	p := Plan{Handovers: handovers, Burn: time.Second, LeadTime: time.Second, AdoptionDelay: 5 * time.Second, IdleTime: 2 * time.Second}
+	epochs := p.ListEpochs()
+	if idleTime := epochs[2].AnnounceAt - epochs[1].AdoptAt; idleTime != 2*time.Second {
+		t.Errorf("the idle time after kill-all is %s, expected 2s", idleTime)
+	}
+	if idleTime := epochs[2].EndAt - epochs[2].AdoptAt; idleTime != 9*time.Second {
+		t.Errorf("the idle time after stop is %s, expected 9s", idleTime)
+	}
+}
+
 func TestParseHandoversNamesTheInvalidValue(t *testing.T) {
 	for value, expected := range map[string]string{"flood": `fault "flood"`, "stop:": `delay ""`, "none:-1s": `delay "-1s"`} {
 		if _, err := ParseHandovers([]string{value}); err == nil || !strings.Contains(err.Error(), expected) {
