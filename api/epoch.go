@@ -62,6 +62,9 @@ const (
 	ProblemCPUInsufficient       MemberProblem = "cpu_insufficient"
 )
 
+// ProblemTakeoverUnconfirmed is reported only by nodes of earlier releases, in place of [ProblemNotVoting].
+const ProblemTakeoverUnconfirmed MemberProblem = "takeover_unconfirmed"
+
 // MemberProgress says whether a member answers the node, and which of its signed messages the node holds.
 type MemberProgress struct {
 	ID chain.ValidatorID `json:"id"`
