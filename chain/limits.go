@@ -30,14 +30,14 @@ const (
 	MaxEpochBytes = 1 << 20
 )
 
-// The protocol versions that an announcement or a schedule can select.
+// The protocol versions that an announcement or a schedule can select. The bytes of all three are frozen.
 const (
 	// ProtocolVersion is version 1, the default of protocol_version.
 	ProtocolVersion = 1
 	// ProtocolVersion2 has the beacon period in the announcement, allows
 	// chain-paced epochs, and has the dealers' lists in the certificate.
 	ProtocolVersion2 = 2
-	// ProtocolVersion3 adds weights, announced_at and threshold dealers. Its bytes are not frozen yet.
+	// ProtocolVersion3 adds weights, announced_at and threshold dealers.
 	ProtocolVersion3 = 3
 )
 

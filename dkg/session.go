@@ -96,7 +96,7 @@ func NewSession(ceremonyID [32]byte, threshold int, encryptionKeys [][48]byte) (
 	return newSession(unweightedFormat, ceremonyID, threshold, members), nil
 }
 
-// NewWeightedSession returns a session of protocol version 3, whose bytes are not frozen yet. threshold counts shares.
+// NewWeightedSession returns a session of protocol version 3. threshold counts shares.
 // ceremonyID must commit to threshold and members, weights included: a dealer's secrets derive from it, so two sessions
 // with one ID would reuse them. An invalid key is not an error: its owner gets no share.
 func NewWeightedSession(ceremonyID [32]byte, threshold int, members []Member) (*Session, error) {

@@ -1,15 +1,13 @@
 package dkg_test
 
 import (
-	"bytes"
 	"encoding/hex"
-	"encoding/json"
 	"fmt"
-	"os"
 	"testing"
 
 	"github.com/tuvara-chain/tuvara/beacon"
 	"github.com/tuvara-chain/tuvara/internal/dkg/dkgtest"
+	"github.com/tuvara-chain/tuvara/internal/require"
 )
 
 // vectorPath freezes protocol version 1. test/interop recomputes it with another library.
@@ -55,10 +53,10 @@ func TestBytesMatchFrozenVectors(t *testing.T) {
 	for _, commitment := range committee.ComputeCommitments() {
 		vector.Commitments = append(vector.Commitments, hex.EncodeToString(commitment[:]))
 	}
-	requireVector(t, vectorPath, vector)
+	require.MatchesVectors(t, vectorPath, vector)
 }
 
-// weightedVectorPath holds protocol version 3, which is not frozen yet. test/interop recomputes it with another library.
+// weightedVectorPath freezes protocol version 3. test/interop recomputes it with another library.
 const weightedVectorPath = "testdata/vectors-v3.json"
 
 type weightedMemberVector struct {
@@ -114,16 +112,5 @@ func TestBytesMatchWeightedVectors(t *testing.T) {
 	for _, commitment := range committee.ComputeCommitments() {
 		vector.Commitments = append(vector.Commitments, hex.EncodeToString(commitment[:]))
 	}
-	requireVector(t, weightedVectorPath, vector)
-}
-
-func requireVector(t *testing.T, path string, vector any) {
-	actual, err := json.MarshalIndent(vector, "", "  ")
-	if err != nil {
-		t.Fatal(err)
-	}
-	expected, err := os.ReadFile(path)
-	if err != nil || !bytes.Equal(actual, bytes.TrimSpace(bytes.ReplaceAll(expected, []byte("\r"), nil))) {
-		t.Fatalf("output differs from %s (%v); a released protocol version must keep its bytes:\n%s", path, err, actual)
-	}
+	require.MatchesVectors(t, weightedVectorPath, vector)
 }

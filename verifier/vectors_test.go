@@ -2,10 +2,7 @@ package verifier_test
 
 import (
 	"bytes"
-	"encoding/json"
 	"errors"
-	"flag"
-	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -17,8 +14,7 @@ import (
 	"github.com/tuvara-chain/tuvara/verifier"
 )
 
-var updateVectors = flag.Bool("update", false, "write the vector files after adding a case; existing cases must not change")
-
+// vectorFile is also checked by test/interop, with other libraries.
 type vectorFile struct {
 	ChainID       string              `json:"chain_id"`
 	Announcement  *chain.Announcement `json:"announcement"`
@@ -28,6 +24,8 @@ type vectorFile struct {
 	Rounds        []roundCase         `json:"rounds,omitempty"`
 	Aggregations  []aggregationCase   `json:"aggregations,omitempty"`
 	Evidence      []evidenceCase      `json:"evidence,omitempty"`
+	Handovers     []handoverCase      `json:"handovers,omitempty"`
+	Messages      []messageCase       `json:"messages,omitempty"`
 }
 
 type caseHeader struct {
@@ -75,6 +73,17 @@ type evidenceCase struct {
 	Verdict verifier.Verdict `json:"result,omitzero"`
 }
 
+// handoverCase and messageCase are checked under the first of the file's commitments.
+type handoverCase struct {
+	caseHeader
+	Handover verifier.Handover `json:"handover"`
+}
+
+type messageCase struct {
+	caseHeader
+	Message verifier.SignedMessage `json:"message"`
+}
+
 func expectValid(name string) caseHeader { return caseHeader{Name: name, IsValid: true} }
 func expectError(name, errorText string) caseHeader {
 	return caseHeader{Name: name, errorText: errorText}
@@ -89,25 +98,10 @@ func checkResult[Result comparable](t *testing.T, header caseHeader, actual, exp
 
 func TestCasesMatchFrozenVectors(t *testing.T) {
 	f := newFixture(t)
-	compareWithVectors(t, "testdata/vectors-v1.json", vectorFile{
-		chainID, f.announcement, f.commitments,
-		f.buildRegistrationCases(), f.buildCertificateCases(), f.buildRoundCases(), f.buildAggregationCases(), f.buildEvidenceCases(),
+	require.MatchesVectors(t, "testdata/vectors-v1.json", vectorFile{
+		ChainID: chainID, Announcement: f.announcement, Commitments: f.commitments, Registrations: f.buildRegistrationCases(),
+		Certificates: f.buildCertificateCases(), Rounds: f.buildRoundCases(), Aggregations: f.buildAggregationCases(), Evidence: f.buildEvidenceCases(),
 	})
-}
-
-// compareWithVectors reads a file that test/interop checks with other libraries.
-func compareWithVectors(t *testing.T, vectorPath string, cases vectorFile) {
-	actual, err := json.MarshalIndent(cases, "", "  ")
-	require.NoError(t, err)
-	actual = append(actual, '\n')
-	if *updateVectors {
-		require.NoError(t, os.WriteFile(vectorPath, actual, 0o644))
-	}
-	expected, err := os.ReadFile(vectorPath)
-	require.NoError(t, err)
-	if !bytes.Equal(actual, bytes.ReplaceAll(expected, []byte("\r"), nil)) {
-		t.Fatalf("the cases differ from %s; run with -update and read the diff", vectorPath)
-	}
 }
 
 func TestVerifyRegistration(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/require"
 )
 
 // newVersion2Fixture can sign only certificates: its dealings belong to the version 1 ceremony.
@@ -52,5 +53,5 @@ func TestVersion2Certificates(t *testing.T) {
 	f := newVersion2Fixture(t)
 	cases := f.buildVersion2CertificateCases()
 	checkCertificateCases(t, f.announcement, cases)
-	compareWithVectors(t, "testdata/vectors-v2.json", vectorFile{ChainID: chainID, Announcement: f.announcement, Commitments: f.commitments, Certificates: cases})
+	require.MatchesVectors(t, "testdata/vectors-v2.json", vectorFile{ChainID: chainID, Announcement: f.announcement, Commitments: f.commitments, Certificates: cases})
 }

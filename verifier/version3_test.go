@@ -2,10 +2,12 @@ package verifier_test
 
 import (
 	"crypto/ed25519"
+	"crypto/sha256"
 	"encoding/json"
 	"testing"
 	"time"
 
+	"github.com/tuvara-chain/tuvara/beacon"
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/dkg"
 	"github.com/tuvara-chain/tuvara/internal/dkg/dkgtest"
@@ -134,6 +136,62 @@ func (f *fixture) buildVersion3EvidenceCases() []evidenceCase {
 	}
 }
 
+// signAsGroup aggregates the partial signatures of members 1 and 3, whose weight is t.
+func (f *fixture) signAsGroup(message []byte) beacon.Signature {
+	var partials []beacon.MemberSignature
+	for _, member := range []int{1, 3} {
+		var dealtShares [][]dkg.Share
+		for index, dealing := range f.committee.Dealings {
+			dealtShares = append(dealtShares, dkgtest.VerifyDealing(f.committee.Session, index+1, dealing, member, f.keys[member].EncryptionSecret()).Shares)
+		}
+		shares, err := dkg.SumWeightedShares(dealtShares)
+		require.NoError(f.t, err)
+		firstIndex, _ := f.committee.Session.ShareRange(member)
+		partials = append(partials, beacon.SignShares(firstIndex, shares, message))
+	}
+	signature, err := beacon.AggregateMembers(f.announcement.Threshold, partials)
+	require.NoError(f.t, err)
+	return signature
+}
+
+func (f *fixture) buildHandoverCases() []handoverCase {
+	sign := func(edit func(*verifier.Handover)) verifier.Handover {
+		handover := verifier.Handover{
+			PreviousEpoch: f.announcement.Epoch, Epoch: f.announcement.Epoch + 2, CeremonyID: sha256.Sum256([]byte("successor")),
+			GroupKey: f.commitments[1], EpochStart: f.announcement.EpochStart.Add(time.Hour + 123456789), BeaconPeriod: chain.ChainPaced,
+		}
+		edit(&handover)
+		handover.Signature = f.signAsGroup(handover.SigningBytes())
+		return handover
+	}
+	valid := sign(func(*verifier.Handover) {})
+	laterStart, userSigned := valid, valid
+	laterStart.EpochStart = valid.EpochStart.Add(1)
+	userSigned.Signature = f.signAsGroup(beacon.UserMessage(valid.SigningBytes()))
+	return []handoverCase{
+		{expectValid("chain-paced successor"), valid},
+		{expectValid("clock-paced successor"), sign(func(h *verifier.Handover) { h.BeaconPeriod = chain.BeaconPeriod(30 * time.Second) })},
+		{expectError("start 1 ns later", "does not match"), laterStart},
+		{expectError("signature of the signing API", "does not match"), userSigned},
+		{expectError("signed for the same epoch", "expected more than previous_epoch"), sign(func(h *verifier.Handover) { h.Epoch = h.PreviousEpoch })},
+		{expectError("signed key at infinity", "identity"), sign(func(h *verifier.Handover) { h.GroupKey = chain.Point{0xc0} })},
+		{expectError("signed period of 1.5 s", "whole seconds"), sign(func(h *verifier.Handover) { h.BeaconPeriod = chain.BeaconPeriod(1500 * time.Millisecond) })},
+	}
+}
+
+func (f *fixture) buildMessageCases() []messageCase {
+	valid := verifier.SignedMessage{Epoch: f.announcement.Epoch, CeremonyID: f.ceremonyID, Index: 1<<40 + 2, MessageHash: sha256.Sum256([]byte("state root"))}
+	valid.Signature = f.signAsGroup(valid.SigningBytes())
+	otherIndex, otherCeremony := valid, valid
+	otherIndex.Index++
+	otherCeremony.CeremonyID[0]++
+	return []messageCase{
+		{expectValid("message"), valid},
+		{expectError("other index", "does not match"), otherIndex},
+		{expectError("other ceremony", "does not match"), otherCeremony},
+	}
+}
+
 // checkWithReference has the checkers' implementation decide the same cases.
 func checkWithReference(t *testing.T, announcement *chain.Announcement, cases []certificateCase) {
 	convert := func(source, destination any) {
@@ -163,8 +221,16 @@ func TestVersion3WithAllDealers(t *testing.T) {
 		verdict, err := verifier.VerifyEvidence(chainID, f.announcement, c.Data)
 		checkResult(t, c.caseHeader, verdict, c.Verdict, err)
 	}
-	compareWithVectors(t, "testdata/vectors-v3.json", vectorFile{
+	handovers, messages := f.buildHandoverCases(), f.buildMessageCases()
+	for _, c := range handovers {
+		checkResult(t, c.caseHeader, true, true, c.Handover.Verify(f.commitments[0]))
+	}
+	for _, c := range messages {
+		checkResult(t, c.caseHeader, true, true, c.Message.Verify(f.commitments[0]))
+	}
+	require.MatchesVectors(t, "testdata/vectors-v3.json", vectorFile{
 		ChainID: chainID, Announcement: f.announcement, Commitments: f.commitments, Certificates: certificates, Evidence: evidence,
+		Handovers: handovers, Messages: messages,
 	})
 }
 
@@ -173,7 +239,7 @@ func TestVersion3WithThresholdDealers(t *testing.T) {
 	cases := f.buildThresholdDealersCases()
 	checkCertificateCases(t, f.announcement, cases)
 	checkWithReference(t, f.announcement, cases)
-	compareWithVectors(t, "testdata/vectors-v3-threshold.json", vectorFile{ChainID: chainID, Announcement: f.announcement, Commitments: f.commitments, Certificates: cases})
+	require.MatchesVectors(t, "testdata/vectors-v3-threshold.json", vectorFile{ChainID: chainID, Announcement: f.announcement, Commitments: f.commitments, Certificates: cases})
 }
 
 func TestThresholdKeyAcceptsTheLargestTotalWeight(t *testing.T) {

@@ -106,11 +106,15 @@ function encodeVersion3Fields({ members, ceremony_start: start, announced_at: an
   return joinBytes(encodeTime(announcedAt), u32(dealers.length), dealers, ...members.map(({ weight = 1 }) => u32(weight)));
 }
 
-// The tests state periods in seconds only.
-const encodePeriod = (text) => u64(text === "chain" ? 2n ** 64n - 1n : BigInt(/^(\d+)s$/.exec(text)[1]) * 1_000_000_000n);
+/** Takes "chain", or whole seconds in the form of a node's replies, such as "1h2m3s". */
+export function encodePeriod(text) {
+  if (text === "chain") return u64(2n ** 64n - 1n);
+  const [, hours = 0, minutes = 0, seconds] = /^(?:(\d+)h)?(?:(\d+)m)?(\d+)s$/.exec(text) ?? assert.fail(`beacon_period is ${text}, expected whole seconds`);
+  return u64(((BigInt(hours) * 60n + BigInt(minutes)) * 60n + BigInt(seconds)) * 1_000_000_000n);
+}
 
 // Date keeps only milliseconds, so the fraction is parsed separately.
-function encodeTime(text) {
+export function encodeTime(text) {
   const fraction = /\.(\d+)/.exec(text)?.[1] ?? "";
   return u64(BigInt(Date.parse(text.replace(/\.\d+/, ""))) * 1_000_000n + BigInt(fraction.padEnd(9, "0")));
 }

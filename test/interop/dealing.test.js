@@ -1,22 +1,17 @@
 // Recomputes the DKG's golden vectors with @noble/curves from the formulas in docs/design/cryptography.md.
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { hash_to_field } from "@noble/curves/abstract/hash-to-curve.js";
 import { bls12_381 } from "@noble/curves/bls12-381.js";
 import unweightedVectors from "../../dkg/testdata/vectors-v1.json" with { type: "json" };
 import weightedVectors from "../../dkg/testdata/vectors-v3.json" with { type: "json" };
 import { encodeInteger, fromHex, joinBytes, sha256, toHex, toInteger, u32, u64 } from "./bytes.js";
-import { cofactor, compressPoint, expandChallenge, generator, groupOrder, hashToG2 } from "./curve.js";
+import { cofactor, compressPoint, expandChallenge, generator, groupOrder, hashToG2, hashToScalar, hashToTicketBase, rankTicket } from "./curve.js";
 import { hashTree, openTree } from "./tree.js";
 
 const encodeScalar = (scalar) => encodeInteger(scalar % groupOrder, 32);
 const evaluatePolynomial = (coefficients, index) =>
   coefficients.reduceRight((value, coefficient) => value * BigInt(index) + coefficient);
 const listRange = (first, count) => Array.from({ length: count }, (_, offset) => first + offset);
-
-function hashToScalar(domain, ...parts) {
-  return hash_to_field(joinBytes(...parts), 1, { ...bls12_381.G1.defaults, DST: domain, p: groupOrder, m: 1 })[0][0];
-}
 
 function createProof(domain, context, bases, witness) {
   const points = bases.flatMap((base) => [base, base.multiply(witness)]);
@@ -144,11 +139,10 @@ test("digests, packed headers and openings match the vectors of version 3", () =
 test("tickets and ranks match the vectors of version 3", () => {
   for (const { index, secret, vector } of weighted.members) {
     const context = weighted.encodeContext(index, 1, 2);
-    const base = bls12_381.G1.hashToCurve(context, { DST: "TUVARA-TICKET-V03-with-BLS12381G1_XMD:SHA-256_SSWU_RO_" });
+    const base = hashToTicketBase(context);
     const output = compressPoint(base.multiply(secret));
     const proof = createProof(weighted.formatTag("ticket-proof"), context, [generator, base], secret);
     assert.equal(toHex(joinBytes(output, proof)), vector.ticket_of_stage_1_round_2);
-    const ranks = listRange(0, vector.weight).map((draw) => toInteger(sha256(output, draw === 0 ? [] : u32(draw)).subarray(0, 8)));
-    assert.equal(ranks.reduce((lowest, rank) => (rank < lowest ? rank : lowest)), BigInt(vector.rank));
+    assert.equal(rankTicket(output, vector.weight), BigInt(vector.rank));
   }
 });

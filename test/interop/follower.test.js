@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { fetchBeacon, MultiBeaconNode } from "drand-client";
+import { verifyHandover } from "./attestation.js";
 import { ceremonySeconds, chainId, createClient, periodSeconds, runCeremony, watchRounds } from "./drand.js";
 import { startFollower, startNetwork, waitUntil } from "./network.js";
 
@@ -35,5 +36,11 @@ test("drand-client reads two epochs through a follower of a follower", { timeout
     const node = new MultiBeaconNode(pinned.chain().baseUrl, pinned.options);
     assert.deepEqual(await (await node.chains())[0].info(), await pinned.chain().info());
     assert.ok((await node.health()).current >= 3);
+  });
+
+  await t.test("@noble/curves verifies the handover under the first certificate's key", async () => {
+    const handover = await nodes[0].callApi("/v1/epochs/2/handover");
+    verifyHandover(first.groupKey, handover);
+    assert.deepEqual([handover.ceremony_id, handover.group_key], [second.certificate.ceremony_id, second.groupKey]);
   });
 });

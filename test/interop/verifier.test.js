@@ -7,9 +7,11 @@ import version2Vectors from "../../verifier/testdata/vectors-v2.json" with { typ
 import version3Vectors from "../../verifier/testdata/vectors-v3.json" with { type: "json" };
 import thresholdVectors from "../../verifier/testdata/vectors-v3-threshold.json" with { type: "json" };
 import vectors from "../../verifier/testdata/vectors-v1.json" with { type: "json" };
+import { decodeKey, verifyHandover, verifyMessage, verifySignature } from "./attestation.js";
 import { decodeExactly, fromHex, joinBytes, sha256, toHex, toInteger, u32, u64 } from "./bytes.js";
 import { computeCeremonyId, decodeCertificate, listMembers, verifyCertificate, verifyEd25519 } from "./certificate.js";
-import { cofactor, compressPoint, expandChallenge, generator, groupOrder, hashToG2 } from "./curve.js";
+import { cofactor, compressPoint, evaluateCommitments, expandChallenge, generator, groupOrder } from "./curve.js";
+import { encodeSigningBytes } from "./message.js";
 import { hashTree, readOpening } from "./tree.js";
 
 const { G1, G2, fields: { Fr } } = bls12_381;
@@ -20,7 +22,6 @@ const kindNames = ["dealing", "complaint", "reveal", "report", "round_change", "
 
 const isZero = (bytes) => bytes.every((byte) => byte === 0);
 const isOutcome = ({ kind }) => kind === "confirmation" || kind === "abort";
-const evaluatePolynomial = (points, index) => points.reduceRight((value, point) => value.multiply(BigInt(index)).add(point));
 
 function isAccepted(check) {
   try {
@@ -34,12 +35,6 @@ function isAccepted(check) {
 function decodeVersion1(data, decode) {
   assert.ok(data.startsWith("01"));
   return decodeExactly(fromHex(data.slice(2)), decode);
-}
-
-function decodeKey(bytes) {
-  const point = G1.Point.fromHex(bytes);
-  assert.ok(!point.is0());
-  return point;
 }
 
 function verifyProof(domain, context, pairs, proof) {
@@ -64,10 +59,6 @@ function verifyBinaryCertificate({ data }, file) {
   return certificate.outcome;
 }
 
-function verifySignature(key, message, signature) {
-  assert.ok(bls12_381.longSignatures.verify(G2.Point.fromHex(signature), hashToG2(message), key));
-}
-
 function verifyRound({ round, signature }) {
   assert.ok(round >= 1);
   verifySignature(commitments[0], sha256(u64(round)), signature);
@@ -76,7 +67,7 @@ function verifyRound({ round, signature }) {
 
 function verifyPartial(message, { share_index: index, signature }) {
   assert.ok(members[index - 1]);
-  verifySignature(evaluatePolynomial(commitments, index), fromHex(message), signature);
+  verifySignature(evaluateCommitments(commitments, index), fromHex(message), signature);
 }
 
 function aggregatePartials({ message, partials }) {
@@ -141,7 +132,7 @@ function verifyComplaint(ceremony, dealing, { index, body }) {
   const isInvalid = (shareIndex) => {
     const pad = sha256(ceremony.formatTag("share-pad"), [0], ceremony.id, u32(dealing.index), u32(shareIndex), ...[key, ephemeralKey, sharedPoint].map(compressPoint));
     const share = toInteger(pad) ^ toInteger(ciphertexts[shareIndex - 1]);
-    return share >= groupOrder || !generator.multiplyUnsafe(share).equals(evaluatePolynomial(points, shareIndex));
+    return share >= groupOrder || !generator.multiplyUnsafe(share).equals(evaluateCommitments(points, shareIndex));
   };
   assert.ok(listIndexes(member.firstShare, member.weight).some(isInvalid));
 }
@@ -155,8 +146,7 @@ function readMessage(ceremony, read) {
     const { header, root } = splitDealing(ceremony, body);
     assert.deepEqual(subject, sha256(ceremony.formatTag("dealing-digest"), [0], ceremony.id, u32(index), sha256(header), root));
   }
-  const payload = { confirmation: [subject], abort: [] }[kind] ?? [stageAndRound, subject, sha256(signsDigest ? [] : body)];
-  const signedBytes = joinBytes(`tuvara/${kind}/v1`, [0], ceremony.id, author, ...payload);
+  const signedBytes = encodeSigningBytes(ceremony.id, { kind, author, stageAndRound, subject, body: signsDigest ? [] : body });
   assert.ok(kind && index > 0 && verifyEd25519(author, signedBytes, signature));
   assert.ok(!isOutcome({ kind }) || (isZero(stageAndRound) && body.length === 0 && (kind !== "abort" || isZero(subject))));
   return { kind, index, body, stageAndRound: toHex(stageAndRound), subject: toHex(subject), hash: toHex(sha256(signedBytes)) };
@@ -179,6 +169,8 @@ function verifyEvidence({ data }, file) {
 const checksBySection = {
   registrations: verifyRegistration, certificates: verifyBinaryCertificate, rounds: verifyRound,
   aggregations: aggregatePartials, evidence: verifyEvidence,
+  handovers: ({ handover }, file) => verifyHandover(file.commitments[0], handover),
+  messages: ({ message }, file) => verifyMessage(file.commitments[0], message),
 };
 const files = [vectors, version2Vectors, version3Vectors, thresholdVectors];
 for (const [file, section] of files.flatMap((file) => Object.keys(checksBySection).filter((name) => name in file).map((name) => [file, name]))) {

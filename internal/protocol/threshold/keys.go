@@ -35,7 +35,7 @@ type Keys[Subject any] interface {
 	Aggregate(partials []Partial) (bls.Signature, error)
 }
 
-// SelectEncoding spends bytes to save a collector one square root per share. The frames of versions 1 and 2 are frozen.
+// SelectEncoding spends bytes to save a collector one square root per share. Each version's encoding is frozen.
 func SelectEncoding(announcement *chain.Announcement) bls.Encoding {
 	if announcement.ProtocolVersion >= chain.ProtocolVersion3 {
 		return bls.Uncompressed
