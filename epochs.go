@@ -176,7 +176,7 @@ func (n *Node) openEpochs() (err error) {
 	if err == nil {
 		n.epochs.WatchFailure(n.stop)
 		n.services = append(n.services, n.epochs.Run)
-		n.releases = append(n.releases, func() error {
+		n.closers = append(n.closers, func() error {
 			n.epochs.Close()
 			return nil
 		})

@@ -22,7 +22,7 @@ func (n *Node) bindHTTP() (err error) {
 			return fmt.Errorf("Config.APITokenFile (--api-token-file): %w", err)
 		}
 	}
-	n.releases = append(n.releases, n.apiEndpoint.Close, n.metricsEndpoint.Close)
+	n.closers = append(n.closers, n.apiEndpoint.Close, n.metricsEndpoint.Close)
 	if err := n.apiEndpoint.Bind(n.config.APIAddress); err != nil {
 		return fmt.Errorf("Config.APIAddress (--api) %q: %w", n.config.APIAddress, err)
 	}

@@ -53,7 +53,7 @@ func (n *Node) openTransport() (err error) {
 	if err != nil {
 		return fmt.Errorf("Config.ListenAddress (--listen) %q: %w", n.config.ListenAddress, err)
 	}
-	n.releases = append(n.releases, n.transport.Close)
+	n.closers = append(n.closers, n.transport.Close)
 	n.services = append(n.services, n.deferUntilResumed(n.transport.Run))
 	return nil
 }

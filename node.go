@@ -63,9 +63,9 @@ type Node struct {
 
 	expectedMeshPeerCount atomic.Int64
 
-	// services run concurrently in Run. releases run in reverse order in Close.
+	// services run concurrently in Run. closers run in reverse order in Close.
 	services []func(context.Context) error
-	releases []func() error
+	closers  []func() error
 
 	// lifetime ends with errStopped on request, or with the first error that stops the node.
 	lifetime context.Context
@@ -114,7 +114,7 @@ func (n *Node) runServices() error {
 	return err
 }
 
-// Close stops the node, waits for Run to finish and releases the sockets and the data directory.
+// Close stops the node, waits for Run to finish and closes the sockets and the data directory.
 // It may be called more than once, and without Run.
 func (n *Node) Close() error {
 	n.stop(errStopped)
@@ -122,10 +122,10 @@ func (n *Node) Close() error {
 	defer n.runMutex.Unlock()
 	n.events.Close()
 	var err error
-	for _, release := range slices.Backward(n.releases) {
-		err = errors.Join(err, release())
+	for _, closePart := range slices.Backward(n.closers) {
+		err = errors.Join(err, closePart())
 	}
-	n.releases = nil
+	n.closers = nil
 	n.logQueue.Flush()
 	return err
 }

@@ -179,7 +179,7 @@ func TestOmittedBurnIsRefused(t *testing.T) {
 	require.NoError(t, node.Close())
 }
 
-func TestCloseWithoutRunReleasesEverything(t *testing.T) {
+func TestCloseWithoutRunFreesEverything(t *testing.T) {
 	t.Parallel()
 	network := nodetest.NewNetwork(t, 4)
 	node, err := tuvara.Open(network.Configs[0])

@@ -75,7 +75,7 @@ func (n *Node) loadKey() (err error) {
 func (n *Node) openPacer() (err error) {
 	n.pacer, err = pacer.New(pacer.Config{Burn: n.config.Burn, Workers: n.config.Workers, CPULimit: n.config.CPULimit, Logger: n.config.Logger})
 	if err == nil {
-		n.releases = append(n.releases, n.pacer.Close)
+		n.closers = append(n.closers, n.pacer.Close)
 	}
 	return err
 }
@@ -83,7 +83,7 @@ func (n *Node) openPacer() (err error) {
 func (n *Node) openStore(ctx context.Context) (err error) {
 	n.store, err = store.Open(ctx, n.config.Logger, n.config.DataDirectory, n.ID(), n.config.Network.ChainID)
 	if err == nil {
-		n.releases = append(n.releases, n.store.Close)
+		n.closers = append(n.closers, n.store.Close)
 		n.config.DataDirectory = n.store.GetDirectory()
 	}
 	return err

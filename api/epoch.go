@@ -123,7 +123,7 @@ type Epoch struct {
 	// CheckSeconds is the time spent in the cryptographic checks of dealings, without the burn.
 	CheckSeconds  float64 `json:"check_s"`
 	EvidenceCount int     `json:"evidence_count"`
-	// DealingRound and ComplaintRound are the current rounds of the two agreements, from 0.
+	// DealingRound and ComplaintRound are the current views of the two agreements, from 0.
 	DealingRound   uint32 `json:"dealing_round"`
 	ComplaintRound uint32 `json:"complaint_round"`
 	// Cancelled is true once the chain has given up the epoch. State, key and share stay as they are.

@@ -1,7 +1,7 @@
 /*
  * Which values get a prevote quorum in the first stage with "dealers": "threshold". Five members rank by their
  * weights 2, 2, 1, 1 and 1, so W = 7, f = 2, t = 3 and q = 5. agreement.pml shows that the decision is unique, so this
- * model has no rounds or locks. Each dealer has one dealing.
+ * model has no views or locks. Each dealer has one dealing.
  *
  * A set of members is a bit mask, with the highest rank in bit 0. Any members of weight up to f are malicious, and
  * prevote everything. At its first prevote each honest member holds any dealings of weight t or more. Its own value is

@@ -2,9 +2,9 @@
  * Which values get a prevote quorum in the second stage of protocol version 2, for n = 4, f = 1, q = 3. A decision needs
  * such a quorum, and agreement.pml shows that it is unique, so this model has no locks or precommits.
  *
- * A value is a set of two dealers, as a bit mask. A complaint reaches each member at any time or never. Round 0 is
- * leaderless. In round 1 a member may prevote any value that it accepts, which covers all proposals and version 3's second
- * leaderless round. The malicious member has signed every report and prevote.
+ * A value is a set of two dealers, as a bit mask. A complaint reaches each member at any time or never. View 0 is
+ * leaderless. In view 1 a member may prevote any value that it accepts, which covers all proposals and version 3's second
+ * leaderless view. The malicious member has signed every report and prevote.
  *
  * Properties of each value with a prevote quorum:
  *  - onlyProofDisqualifies (G6): an honest member holds a complaint against each of its dealers.
@@ -15,16 +15,16 @@
  */
 
 #define HONEST_COUNT 3
-#define LAST_ROUND 1
+#define LAST_VIEW 1
 #define VALUE_COUNT 4
 #define NONE_YET 255
 
 /* Sets of dealers, by member. */
 byte cheaters[HONEST_COUNT], proven[HONEST_COUNT];
 byte required[HONEST_COUNT] = NONE_YET;
-byte nextRound[HONEST_COUNT];
-/* The honest prevotes by round and value, and a bit mask of the values on honest disks. */
-byte prevoteCounts[(LAST_ROUND + 1) * VALUE_COUNT];
+byte nextView[HONEST_COUNT];
+/* The honest prevotes by view and value, and a bit mask of the values on honest disks. */
+byte prevoteCounts[(LAST_VIEW + 1) * VALUE_COUNT];
 byte storedValues;
 
 /* Each transition sets these before it reads them, and resets those that are part of the state. */
@@ -40,12 +40,12 @@ hidden byte onlyProofDisqualifies, complaintIsIncluded, sharesAreRecoverable, va
 #define allRequired (getRequired(0) | getRequired(1) | getRequired(2))
 
 /* A report is valid with a complaint against each dealer that it accuses. The malicious member's is the third.
-   In round 0, a member's own report is enough too. No wait for further reports is modelled, so the properties need none. */
+   In view 0, a member's own report is enough too. No wait for further reports is modelled, so the properties need none. */
 #define isValidReport(author) isSubset(cheaters[author], proven[member])
 #ifdef PREVOTE_BEFORE_READY
 #define isReady true
 #else
-#define isReady (isValidReport(0) + isValidReport(1) + isValidReport(2) >= 2 || nextRound[member] == 0 && isValidReport(member))
+#define isReady (isValidReport(0) + isValidReport(1) + isValidReport(2) >= 2 || nextView[member] == 0 && isValidReport(member))
 #endif
 
 #ifdef PREVOTE_WITHOUT_PROOF
@@ -104,16 +104,16 @@ active proctype Committee() {
        select (value : 0 .. VALUE_COUNT - 1);
        if
        :: proven[member] = proven[member] | value
-       :: d_step { nextRound[member] < LAST_ROUND; nextRound[member]++ }
+       :: d_step { nextView[member] < LAST_VIEW; nextView[member]++ }
        :: d_step {
-            nextRound[member] <= LAST_ROUND && isReady && isValid(value) && isAcceptable(value) &&
-              (nextRound[member] > 0 || value == proven[member] || hasQuorum(value));
+            nextView[member] <= LAST_VIEW && isReady && isValid(value) && isAcceptable(value) &&
+              (nextView[member] > 0 || value == proven[member] || hasQuorum(value));
             required[member] = (required[member] == NONE_YET -> proven[member] : required[member]);
 #ifndef VALUE_NOT_STORED
             storedValues = storedValues | (1 << value);
 #endif
-            prevoteCounts[nextRound[member] * VALUE_COUNT + value]++;
-            nextRound[member]++
+            prevoteCounts[nextView[member] * VALUE_COUNT + value]++;
+            nextView[member]++
           }
        fi;
        d_step { skip; checkProperties(); skip };

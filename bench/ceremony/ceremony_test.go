@@ -106,7 +106,7 @@ func measureMember(ctx context.Context, network *localnet.Network, node manifest
 	return usage{
 		"key-s":     epoch.Timeline[len(epoch.Timeline)-1].At.Sub(announcement.CeremonyStart).Seconds(),
 		"omitted":   float64(len(epoch.Absent) - *offlineFlag),
-		"rounds":    float64(epoch.DealingRound + epoch.ComplaintRound),
+		"views":     float64(epoch.DealingRound + epoch.ComplaintRound),
 		"CPU-s":     times.CPUTime() - timesBefore.CPUTime(),
 		"MiB":       float64(memory.VmHWM) / (1 << 20),
 		"upload-MB": float64(after.BytesSent-before.BytesSent) / 1e6,

@@ -38,7 +38,7 @@ func (m *restartMoment) Set(text string) error {
 func withholdFirstVote(withheld chan<- ceremony.Message) func(ceremony.Message) bool {
 	var once sync.Once
 	return func(vote ceremony.Message) bool {
-		if vote.Kind != ceremony.KindPrevote || vote.Stage != ceremony.StageDealings || vote.Round != 0 {
+		if vote.Kind != ceremony.KindPrevote || vote.Stage != ceremony.StageDealings || vote.View != 0 {
 			return true
 		}
 		once.Do(func() { withheld <- vote })

@@ -56,7 +56,7 @@ func (s sample) String() string {
 	for _, change := range s.slowest.Timeline {
 		phases = append(phases, fmt.Sprintf("%s %.2f", change.Phase, change.At.Sub(s.slowest.CeremonyStart).Seconds()))
 	}
-	return fmt.Sprintf("%.2f s in epoch %d, lead time %v, rounds %d and %d, %d absent\n  phases: %s\n  faults: %v", s.timeToKey.Seconds(),
+	return fmt.Sprintf("%.2f s in epoch %d, lead time %v, views %d and %d, %d absent\n  phases: %s\n  faults: %v", s.timeToKey.Seconds(),
 		s.slowest.Epoch, s.leadTime, s.slowest.DealingRound, s.slowest.ComplaintRound, len(s.slowest.Absent), strings.Join(phases, ", "), s.faults)
 }
 
@@ -65,7 +65,7 @@ func printReport(samples []sample) {
 	for _, slow := range samples[max(0, len(samples)-slowestCount):] {
 		fmt.Println(slow)
 	}
-	fmt.Printf("%-16s%6s%8s%8s%8s%14s\n", "time to key, s", "count", "p50", "p99", "maximum", "past round 0")
+	fmt.Printf("%-16s%6s%8s%8s%8s%14s\n", "time to key, s", "count", "p50", "p99", "maximum", "past view 0")
 	for _, name := range allKindNames {
 		printRow(name, slices.DeleteFunc(slices.Clone(samples), func(s sample) bool { return s.kindName != name }), time.Second)
 	}

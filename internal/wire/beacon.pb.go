@@ -32,7 +32,7 @@ type BeaconFrame struct {
 	//	*BeaconFrame_GroupSignature
 	//	*BeaconFrame_Request
 	//	*BeaconFrame_HighestRound
-	//	*BeaconFrame_RelayedPartial
+	//	*BeaconFrame_ProxiedPartial
 	//	*BeaconFrame_Attestation
 	Payload       isBeaconFrame_Payload `protobuf_oneof:"payload"`
 	unknownFields protoimpl.UnknownFields
@@ -126,10 +126,10 @@ func (x *BeaconFrame) GetHighestRound() *BeaconHighestRound {
 	return nil
 }
 
-func (x *BeaconFrame) GetRelayedPartial() *BeaconRelayedPartial {
+func (x *BeaconFrame) GetProxiedPartial() *BeaconProxiedPartial {
 	if x != nil {
-		if x, ok := x.Payload.(*BeaconFrame_RelayedPartial); ok {
-			return x.RelayedPartial
+		if x, ok := x.Payload.(*BeaconFrame_ProxiedPartial); ok {
+			return x.ProxiedPartial
 		}
 	}
 	return nil
@@ -167,8 +167,8 @@ type BeaconFrame_HighestRound struct {
 	HighestRound *BeaconHighestRound `protobuf:"bytes,6,opt,name=highest_round,json=highestRound,proto3,oneof"`
 }
 
-type BeaconFrame_RelayedPartial struct {
-	RelayedPartial *BeaconRelayedPartial `protobuf:"bytes,7,opt,name=relayed_partial,json=relayedPartial,proto3,oneof"`
+type BeaconFrame_ProxiedPartial struct {
+	ProxiedPartial *BeaconProxiedPartial `protobuf:"bytes,7,opt,name=proxied_partial,json=proxiedPartial,proto3,oneof"`
 }
 
 type BeaconFrame_Attestation struct {
@@ -185,7 +185,7 @@ func (*BeaconFrame_Request) isBeaconFrame_Payload() {}
 
 func (*BeaconFrame_HighestRound) isBeaconFrame_Payload() {}
 
-func (*BeaconFrame_RelayedPartial) isBeaconFrame_Payload() {}
+func (*BeaconFrame_ProxiedPartial) isBeaconFrame_Payload() {}
 
 func (*BeaconFrame_Attestation) isBeaconFrame_Payload() {}
 
@@ -194,7 +194,7 @@ type BeaconRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The round is current on the sender, or a client waits for it. Other requests are backfill.
 	IsUrgent bool `protobuf:"varint,1,opt,name=is_urgent,json=isUrgent,proto3" json:"is_urgent,omitempty"`
-	// A big-endian bitmap. Bit i asks the receiver to obtain and relay the partial signature of the member at position i.
+	// A big-endian bitmap. Bit i asks the receiver to obtain and proxy the partial signature of the member at position i.
 	UnconnectedMembers []byte `protobuf:"bytes,2,opt,name=unconnected_members,json=unconnectedMembers,proto3" json:"unconnected_members,omitempty"`
 	// At most 511. Also asks for the group signatures that the receiver holds of this many rounds below the frame's. A receiver may
 	// ignore it.
@@ -301,8 +301,8 @@ func (x *BeaconHighestRound) GetBelow() uint64 {
 	return 0
 }
 
-// BeaconRelayedPartial is another member's partial signature, which the sender has verified.
-type BeaconRelayedPartial struct {
+// BeaconProxiedPartial is another member's partial signature, which the sender has verified.
+type BeaconProxiedPartial struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The signer's position in the announcement, from 1. Before protocol version 3 that is its share index.
 	ShareIndex uint32 `protobuf:"varint,1,opt,name=share_index,json=shareIndex,proto3" json:"share_index,omitempty"`
@@ -312,20 +312,20 @@ type BeaconRelayedPartial struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *BeaconRelayedPartial) Reset() {
-	*x = BeaconRelayedPartial{}
+func (x *BeaconProxiedPartial) Reset() {
+	*x = BeaconProxiedPartial{}
 	mi := &file_beacon_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *BeaconRelayedPartial) String() string {
+func (x *BeaconProxiedPartial) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*BeaconRelayedPartial) ProtoMessage() {}
+func (*BeaconProxiedPartial) ProtoMessage() {}
 
-func (x *BeaconRelayedPartial) ProtoReflect() protoreflect.Message {
+func (x *BeaconProxiedPartial) ProtoReflect() protoreflect.Message {
 	mi := &file_beacon_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -337,19 +337,19 @@ func (x *BeaconRelayedPartial) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use BeaconRelayedPartial.ProtoReflect.Descriptor instead.
-func (*BeaconRelayedPartial) Descriptor() ([]byte, []int) {
+// Deprecated: Use BeaconProxiedPartial.ProtoReflect.Descriptor instead.
+func (*BeaconProxiedPartial) Descriptor() ([]byte, []int) {
 	return file_beacon_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *BeaconRelayedPartial) GetShareIndex() uint32 {
+func (x *BeaconProxiedPartial) GetShareIndex() uint32 {
 	if x != nil {
 		return x.ShareIndex
 	}
 	return 0
 }
 
-func (x *BeaconRelayedPartial) GetSignature() []byte {
+func (x *BeaconProxiedPartial) GetSignature() []byte {
 	if x != nil {
 		return x.Signature
 	}
@@ -368,7 +368,7 @@ const file_beacon_proto_rawDesc = "" +
 	"\x0fgroup_signature\x18\x04 \x01(\fH\x00R\x0egroupSignature\x124\n" +
 	"\arequest\x18\x05 \x01(\v2\x18.tuvara.v1.BeaconRequestH\x00R\arequest\x12D\n" +
 	"\rhighest_round\x18\x06 \x01(\v2\x1d.tuvara.v1.BeaconHighestRoundH\x00R\fhighestRound\x12J\n" +
-	"\x0frelayed_partial\x18\a \x01(\v2\x1f.tuvara.v1.BeaconRelayedPartialH\x00R\x0erelayedPartial\x12?\n" +
+	"\x0fproxied_partial\x18\a \x01(\v2\x1f.tuvara.v1.BeaconProxiedPartialH\x00R\x0eproxiedPartial\x12?\n" +
 	"\vattestation\x18\n" +
 	" \x01(\v2\x1b.tuvara.v1.AttestationFrameH\x00R\vattestationB\t\n" +
 	"\apayloadJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
@@ -381,7 +381,7 @@ const file_beacon_proto_rawDesc = "" +
 	"\x0fpreceding_count\x18\x03 \x01(\rR\x0eprecedingCount\"*\n" +
 	"\x12BeaconHighestRound\x12\x14\n" +
 	"\x05below\x18\x01 \x01(\x04R\x05below\"U\n" +
-	"\x14BeaconRelayedPartial\x12\x1f\n" +
+	"\x14BeaconProxiedPartial\x12\x1f\n" +
 	"\vshare_index\x18\x01 \x01(\rR\n" +
 	"shareIndex\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignatureB.Z,github.com/tuvara-chain/tuvara/internal/wireb\x06proto3"
@@ -403,13 +403,13 @@ var file_beacon_proto_goTypes = []any{
 	(*BeaconFrame)(nil),          // 0: tuvara.v1.BeaconFrame
 	(*BeaconRequest)(nil),        // 1: tuvara.v1.BeaconRequest
 	(*BeaconHighestRound)(nil),   // 2: tuvara.v1.BeaconHighestRound
-	(*BeaconRelayedPartial)(nil), // 3: tuvara.v1.BeaconRelayedPartial
+	(*BeaconProxiedPartial)(nil), // 3: tuvara.v1.BeaconProxiedPartial
 	(*AttestationFrame)(nil),     // 4: tuvara.v1.AttestationFrame
 }
 var file_beacon_proto_depIdxs = []int32{
 	1, // 0: tuvara.v1.BeaconFrame.request:type_name -> tuvara.v1.BeaconRequest
 	2, // 1: tuvara.v1.BeaconFrame.highest_round:type_name -> tuvara.v1.BeaconHighestRound
-	3, // 2: tuvara.v1.BeaconFrame.relayed_partial:type_name -> tuvara.v1.BeaconRelayedPartial
+	3, // 2: tuvara.v1.BeaconFrame.proxied_partial:type_name -> tuvara.v1.BeaconProxiedPartial
 	4, // 3: tuvara.v1.BeaconFrame.attestation:type_name -> tuvara.v1.AttestationFrame
 	4, // [4:4] is the sub-list for method output_type
 	4, // [4:4] is the sub-list for method input_type
@@ -429,7 +429,7 @@ func file_beacon_proto_init() {
 		(*BeaconFrame_GroupSignature)(nil),
 		(*BeaconFrame_Request)(nil),
 		(*BeaconFrame_HighestRound)(nil),
-		(*BeaconFrame_RelayedPartial)(nil),
+		(*BeaconFrame_ProxiedPartial)(nil),
 		(*BeaconFrame_Attestation)(nil),
 	}
 	type x struct{}

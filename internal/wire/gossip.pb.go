@@ -55,7 +55,7 @@ type GossipFrame struct {
 	ProbeOptions *GossipProbeOptions `protobuf:"bytes,19,opt,name=probe_options,json=probeOptions,proto3" json:"probe_options,omitempty"`
 	// Fills a packet beside a challenge, and then also beside its proof.
 	Padding []byte `protobuf:"bytes,20,opt,name=padding,proto3" json:"padding,omitempty"`
-	// Beside the proof of the process at the addresses, the relayed one of another process.
+	// Beside the proof of the process at the addresses, the forwarded one of another process.
 	OtherProof    *GossipProof `protobuf:"bytes,21,opt,name=other_proof,json=otherProof,proto3" json:"other_proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -246,7 +246,7 @@ type GossipProbeOptions struct {
 	// The receiver sends padding with the challenge.
 	IsFullSize bool `protobuf:"varint,2,opt,name=is_full_size,json=isFullSize,proto3" json:"is_full_size,omitempty"`
 	// Unless another active process answers, the receiver sends the challenge on the other links of the sender's validator.
-	AllowsRelay bool `protobuf:"varint,3,opt,name=allows_relay,json=allowsRelay,proto3" json:"allows_relay,omitempty"`
+	AllowsForwarding bool `protobuf:"varint,3,opt,name=allows_forwarding,json=allowsForwarding,proto3" json:"allows_forwarding,omitempty"`
 	// With port, this IP of 4 or 16 bytes replaces the observed one.
 	Ip []byte `protobuf:"bytes,4,opt,name=ip,proto3" json:"ip,omitempty"`
 	// Without port, the receiver dials only this address of the sender's record, counted from 1. With 0 it dials all.
@@ -299,9 +299,9 @@ func (x *GossipProbeOptions) GetIsFullSize() bool {
 	return false
 }
 
-func (x *GossipProbeOptions) GetAllowsRelay() bool {
+func (x *GossipProbeOptions) GetAllowsForwarding() bool {
 	if x != nil {
-		return x.AllowsRelay
+		return x.AllowsForwarding
 	}
 	return false
 }
@@ -608,8 +608,8 @@ type GossipProof struct {
 	Challenge uint64                 `protobuf:"fixed64,1,opt,name=challenge,proto3" json:"challenge,omitempty"`
 	Nonce     []byte                 `protobuf:"bytes,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	Signature []byte                 `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
-	// The process answered on its own link: see allows_relay.
-	IsRelayed bool `protobuf:"varint,4,opt,name=is_relayed,json=isRelayed,proto3" json:"is_relayed,omitempty"`
+	// The process answered on its own link: see allows_forwarding.
+	IsForwarded bool `protobuf:"varint,4,opt,name=is_forwarded,json=isForwarded,proto3" json:"is_forwarded,omitempty"`
 	// Only from an active process, and for a challenge that is not its own.
 	Status        *GossipProcessStatus `protobuf:"bytes,6,opt,name=status,proto3" json:"status,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -667,9 +667,9 @@ func (x *GossipProof) GetSignature() []byte {
 	return nil
 }
 
-func (x *GossipProof) GetIsRelayed() bool {
+func (x *GossipProof) GetIsForwarded() bool {
 	if x != nil {
-		return x.IsRelayed
+		return x.IsForwarded
 	}
 	return false
 }
@@ -925,12 +925,12 @@ const file_gossip_proto_rawDesc = "" +
 	"\rprobe_options\x18\x13 \x01(\v2\x1d.tuvara.v1.GossipProbeOptionsR\fprobeOptions\x12\x18\n" +
 	"\apadding\x18\x14 \x01(\fR\apadding\x127\n" +
 	"\vother_proof\x18\x15 \x01(\v2\x16.tuvara.v1.GossipProofR\n" +
-	"otherProof\"\xa4\x01\n" +
+	"otherProof\"\xae\x01\n" +
 	"\x12GossipProbeOptions\x12\x12\n" +
 	"\x04port\x18\x01 \x01(\rR\x04port\x12 \n" +
 	"\fis_full_size\x18\x02 \x01(\bR\n" +
-	"isFullSize\x12!\n" +
-	"\fallows_relay\x18\x03 \x01(\bR\vallowsRelay\x12\x0e\n" +
+	"isFullSize\x12+\n" +
+	"\x11allows_forwarding\x18\x03 \x01(\bR\x10allowsForwarding\x12\x0e\n" +
 	"\x02ip\x18\x04 \x01(\fR\x02ip\x12%\n" +
 	"\x0eaddress_number\x18\x05 \x01(\rR\raddressNumber\"\xc2\x01\n" +
 	"\x10GossipLinkStatus\x12\x19\n" +
@@ -955,13 +955,12 @@ const file_gossip_proto_rawDesc = "" +
 	"\x04hash\x18\x04 \x01(\fR\x04hash\"9\n" +
 	"\rGossipOutcome\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
-	"\x04rank\x18\x02 \x01(\rR\x04rank\"\xbc\x01\n" +
+	"\x04rank\x18\x02 \x01(\rR\x04rank\"\xc0\x01\n" +
 	"\vGossipProof\x12\x1c\n" +
 	"\tchallenge\x18\x01 \x01(\x06R\tchallenge\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\fR\x05nonce\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\x12\x1d\n" +
-	"\n" +
-	"is_relayed\x18\x04 \x01(\bR\tisRelayed\x126\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\x12!\n" +
+	"\fis_forwarded\x18\x04 \x01(\bR\visForwarded\x126\n" +
 	"\x06status\x18\x06 \x01(\v2\x1e.tuvara.v1.GossipProcessStatusR\x06statusJ\x04\b\x05\x10\x06\"\x89\x02\n" +
 	"\x13GossipProcessStatus\x12&\n" +
 	"\x0fhas_failed_disk\x18\x01 \x01(\bR\rhasFailedDisk\x12\x1b\n" +

@@ -21,7 +21,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// HealthReport is the payload of gossip's health topic. It replaces the sender's previous one and is never relayed.
+// HealthReport is the payload of gossip's health topic. It replaces the sender's previous one and is never forwarded.
 type HealthReport struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
 	BeaconPeriodSeconds uint32                 `protobuf:"varint,1,opt,name=beacon_period_seconds,json=beaconPeriodSeconds,proto3" json:"beacon_period_seconds,omitempty"`
@@ -165,7 +165,7 @@ func (x *HealthEpoch) GetLacksShare() bool {
 	return false
 }
 
-// MemberReport is what a member tells its fellow members about itself, from wire version 3. It is never relayed.
+// MemberReport is what a member tells its fellow members about itself, from wire version 3. It is never forwarded.
 type MemberReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The epochs of HealthReport, with problem.

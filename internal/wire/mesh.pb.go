@@ -324,7 +324,7 @@ type SignedMessage struct {
 	// The author's position in the announcement, from 1.
 	Author uint32 `protobuf:"varint,2,opt,name=author,proto3" json:"author,omitempty"`
 	Stage  uint32 `protobuf:"varint,3,opt,name=stage,proto3" json:"stage,omitempty"`
-	Round  uint32 `protobuf:"varint,4,opt,name=round,proto3" json:"round,omitempty"`
+	View   uint32 `protobuf:"varint,4,opt,name=view,proto3" json:"view,omitempty"`
 	// 32 bytes, or empty for a kind without a subject.
 	Subject   []byte `protobuf:"bytes,5,opt,name=subject,proto3" json:"subject,omitempty"`
 	Body      []byte `protobuf:"bytes,6,opt,name=body,proto3" json:"body,omitempty"`
@@ -386,9 +386,9 @@ func (x *SignedMessage) GetStage() uint32 {
 	return 0
 }
 
-func (x *SignedMessage) GetRound() uint32 {
+func (x *SignedMessage) GetView() uint32 {
 	if x != nil {
-		return x.Round
+		return x.View
 	}
 	return 0
 }
@@ -431,7 +431,7 @@ type MessageBatch struct {
 	FetchId uint64 `protobuf:"varint,2,opt,name=fetch_id,json=fetchId,proto3" json:"fetch_id,omitempty"`
 	// The number of hashes at the end of that request which did not fit into this batch.
 	UnansweredCount uint32 `protobuf:"varint,3,opt,name=unanswered_count,json=unansweredCount,proto3" json:"unanswered_count,omitempty"`
-	// In protocol version 3, with the sender's prevote of stage 1 and round 0: a bitmap of the positions whose dealings that
+	// In protocol version 3, with the sender's prevote of stage 1 and view 0: a bitmap of the positions whose dealings that
 	// value lists.
 	PrevotedDealers []byte `protobuf:"bytes,4,opt,name=prevoted_dealers,json=prevotedDealers,proto3" json:"prevoted_dealers,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -667,11 +667,11 @@ func (x *Inventory) GetAuthorSets() []*AuthorSet {
 	return nil
 }
 
-// AuthorSet stands for all messages of some authors in one group and round.
+// AuthorSet stands for all messages of some authors in one group and view.
 type AuthorSet struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Group uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
-	Round uint32                 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
+	View  uint32                 `protobuf:"varint,2,opt,name=view,proto3" json:"view,omitempty"`
 	// Bit i%8 of byte i/8 selects position i+1. Missing bytes are zero.
 	Authors []byte `protobuf:"bytes,3,opt,name=authors,proto3" json:"authors,omitempty"`
 	// In a summary, the first 16 bytes of the SHA-256 of the messages' hashes, sorted by author and then by hash.
@@ -717,9 +717,9 @@ func (x *AuthorSet) GetGroup() uint32 {
 	return 0
 }
 
-func (x *AuthorSet) GetRound() uint32 {
+func (x *AuthorSet) GetView() uint32 {
 	if x != nil {
-		return x.Round
+		return x.View
 	}
 	return 0
 }
@@ -900,11 +900,11 @@ func (x *RelayRequest) GetAuthors() []byte {
 	return nil
 }
 
-// HeldPrevotes precedes the sender's round change. A member that is locked on this ballot then forwards only the other prevotes.
+// HeldPrevotes precedes the sender's view change. A member that is locked on this ballot then forwards only the other prevotes.
 type HeldPrevotes struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Stage uint32                 `protobuf:"varint,1,opt,name=stage,proto3" json:"stage,omitempty"`
-	Round uint32                 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
+	View  uint32                 `protobuf:"varint,2,opt,name=view,proto3" json:"view,omitempty"`
 	Value []byte                 `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
 	// Bit i%8 of byte i/8 selects position i+1.
 	Authors       []byte `protobuf:"bytes,4,opt,name=authors,proto3" json:"authors,omitempty"`
@@ -949,9 +949,9 @@ func (x *HeldPrevotes) GetStage() uint32 {
 	return 0
 }
 
-func (x *HeldPrevotes) GetRound() uint32 {
+func (x *HeldPrevotes) GetView() uint32 {
 	if x != nil {
-		return x.Round
+		return x.View
 	}
 	return 0
 }
@@ -995,12 +995,12 @@ const file_mesh_proto_rawDesc = "" +
 	" \x01(\v2\x17.tuvara.v1.HeldPrevotesH\x00R\fheldPrevotes\x12A\n" +
 	"\x0edealing_status\x18\f \x01(\v2\x18.tuvara.v1.DealingStatusH\x00R\rdealingStatusB\t\n" +
 	"\apayloadJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
-	"\"\xd0\x01\n" +
+	"\"\xce\x01\n" +
 	"\rSignedMessage\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x16\n" +
 	"\x06author\x18\x02 \x01(\rR\x06author\x12\x14\n" +
-	"\x05stage\x18\x03 \x01(\rR\x05stage\x12\x14\n" +
-	"\x05round\x18\x04 \x01(\rR\x05round\x12\x18\n" +
+	"\x05stage\x18\x03 \x01(\rR\x05stage\x12\x12\n" +
+	"\x04view\x18\x04 \x01(\rR\x04view\x12\x18\n" +
 	"\asubject\x18\x05 \x01(\fR\asubject\x12\x12\n" +
 	"\x04body\x18\x06 \x01(\fR\x04body\x12\x1c\n" +
 	"\tsignature\x18\a \x01(\fR\tsignature\x12\x1b\n" +
@@ -1026,10 +1026,10 @@ const file_mesh_proto_rawDesc = "" +
 	"\n" +
 	"is_summary\x18\x04 \x01(\bR\tisSummary\x125\n" +
 	"\vauthor_sets\x18\x05 \x03(\v2\x14.tuvara.v1.AuthorSetR\n" +
-	"authorSets\"i\n" +
+	"authorSets\"g\n" +
 	"\tAuthorSet\x12\x14\n" +
-	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
-	"\x05round\x18\x02 \x01(\rR\x05round\x12\x18\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
+	"\x04view\x18\x02 \x01(\rR\x04view\x12\x18\n" +
 	"\aauthors\x18\x03 \x01(\fR\aauthors\x12\x16\n" +
 	"\x06digest\x18\x04 \x01(\fR\x06digest\"m\n" +
 	"\fFetchRequest\x12\x16\n" +
@@ -1041,10 +1041,10 @@ const file_mesh_proto_rawDesc = "" +
 	"\bis_reply\x18\x01 \x01(\bR\aisReply\x12-\n" +
 	"\x12lacks_announcement\x18\x02 \x01(\bR\x11lacksAnnouncement\"(\n" +
 	"\fRelayRequest\x12\x18\n" +
-	"\aauthors\x18\x01 \x01(\fR\aauthors\"j\n" +
+	"\aauthors\x18\x01 \x01(\fR\aauthors\"h\n" +
 	"\fHeldPrevotes\x12\x14\n" +
-	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x14\n" +
-	"\x05round\x18\x02 \x01(\rR\x05round\x12\x14\n" +
+	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x12\n" +
+	"\x04view\x18\x02 \x01(\rR\x04view\x12\x14\n" +
 	"\x05value\x18\x03 \x01(\fR\x05value\x12\x18\n" +
 	"\aauthors\x18\x04 \x01(\fR\aauthorsB.Z,github.com/tuvara-chain/tuvara/internal/wireb\x06proto3"
 

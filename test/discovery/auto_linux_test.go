@@ -226,7 +226,7 @@ func TestSpareReplacesNodeWithoutInboundPorts(t *testing.T) {
 					_, err := n.StartNodes(ctx, n.Manifest.SelectSeeds())
 					require.NoError(t, errors.Join(err, n.Launcher.Start(old)))
 					n.readFirstStatus(t, old)
-					<-time.After(10 * time.Second) // until it has linked to the relay peers
+					<-time.After(10 * time.Second) // until it has linked to the rendezvous peers
 					first, second := old, n.startSpare(t, old, listenAt("127.0.0.1:7402"))
 					if advertise == "auto" { // without a record, both directories take themselves for the first, and either can stay
 						require.NoError(t, n.WaitUntil(ctx, time.Now().Add(maxTakeoverTime), func() error {

@@ -24,7 +24,7 @@ const lotteryTime = 10 * time.Second
 // defaultStrategies produce each kind of evidence and a recovery.
 var defaultStrategies = []string{"rogue_key", "false_complaint/wrong_shared_point", "double_votes", "dependent_messages", lateVictimStrategy}
 
-// needsLottery selects the strategies that act only once the leaderless rounds have failed. Their victim joins late, so that each
+// needsLottery selects the strategies that act only once the leaderless views have failed. Their victim joins late, so that each
 // quorum needs a malicious vote.
 func needsLottery(name string) bool {
 	return *versionFlag >= chain.ProtocolVersion2 && (strings.HasSuffix(name, "_proposer") || name == "padded_proposal")
@@ -103,7 +103,7 @@ func TestHonestProcessesAgreeOnKey(t *testing.T) {
 				useErr := c.waitForUse(ctx, names)
 				view, err := c.finish(ctx)
 				if err == nil {
-					t.Logf("%v: key after %v in rounds %d and %d; %d qualified, %d disqualified, %d proofs", names, computeTimeToKey(view),
+					t.Logf("%v: key after %v in views %d and %d; %d qualified, %d disqualified, %d proofs", names, computeTimeToKey(view),
 						view.DealingRound, view.ComplaintRound, len(view.Qualified), len(view.Disqualified), view.EvidenceCount)
 				}
 				return errors.Join(useErr, err)

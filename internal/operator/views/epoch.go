@@ -24,7 +24,7 @@ func ConvertEpoch(view epochs.View) api.Epoch {
 		ShareIndex: status.ShareIndex, PublicShare: status.PublicShare, DealingHash: status.DealingHash,
 		VerifiedCount: status.VerifiedCount, DealingCount: status.DealingCount,
 		BurnCPUSeconds: status.BurnCPU.Seconds(), CheckSeconds: status.CheckTime.Seconds(),
-		EvidenceCount: status.EvidenceCount, DealingRound: status.DealingRound, ComplaintRound: status.ComplaintRound,
+		EvidenceCount: status.EvidenceCount, DealingRound: status.DealingView, ComplaintRound: status.ComplaintView,
 		Pruned: view.IsTranscriptPruned, Cancelled: view.IsCancelled, Included: view.IsIncluded,
 		Members: copyList(status.Members), Timeline: copyList(view.Timeline),
 	}

@@ -1,13 +1,13 @@
 // Package agreement is single-value Byzantine agreement among weighted members, of whose total weight W up to f = (W-1)/3 may be malicious.
-// It combines Tendermint's prevote, precommit and lock rules, which make it safe, with a round synchronizer and three
-// ways to find a round's value (see RoundKind), which only determine how soon it decides.
+// It combines Tendermint's prevote, precommit and lock rules, which make it safe, with a view synchronizer and three
+// ways to find a view's value (see ViewKind), which only determine how soon it decides.
 //
 // An Agreement has no I/O, clock or cryptography. Its voting state is a function of the statements passed to
 // Observe, in any order, so a caller restores it by observing its stored statements again.
 //
 // Invariants, if the caller observes every statement that Next returns and stores it before sending it:
-//   - A member makes at most one proposal, prevote and precommit per round, and none for an earlier round afterwards.
-//   - After a precommit for v in round r, it prevotes another value only with a prevote quorum from a round >= r.
+//   - A member makes at most one proposal, prevote and precommit per view, and none for an earlier view afterwards.
+//   - After a precommit for v in view r, it prevotes another value only with a prevote quorum from a view >= r.
 //   - With at most f malicious members, all decisions are equal.
 package agreement
 
@@ -21,13 +21,13 @@ import (
 // Step is the type of a Statement.
 type Step uint8
 
-// The steps of a round, and the request to leave it.
+// The steps of a view, and the request to leave it.
 const (
 	StepProposal Step = iota
 	StepPrevote
 	StepPrecommit
-	// StepRoundChange asks for Round or a later one. It promises nothing: the author keeps voting in its round.
-	StepRoundChange
+	// StepViewChange asks for View or a later one. It promises nothing: the author keeps voting in its view.
+	StepViewChange
 )
 
 // Statement is the content of one signed message.
@@ -35,13 +35,13 @@ type Statement struct {
 	Step   Step
 	Author int
 	Ballot
-	// Rank is set in a proposal of a lottery round. The lowest rank wins.
+	// Rank is set in a proposal of a lottery view. The lowest rank wins.
 	Rank uint64
 }
 
-// Ballot is a value, identified by its hash, in a round.
+// Ballot is a value, identified by its hash, in a view.
 type Ballot struct {
-	Round uint32
+	View  uint32
 	Value chain.Hash
 }
 
@@ -49,25 +49,25 @@ type Ballot struct {
 type Config struct {
 	Self      int
 	Committee *committee.Committee
-	// Proposers is a permutation of all members. The scheduled round r uses Proposers[r mod n].
+	// Proposers is a permutation of all members. The scheduled view r uses Proposers[r mod n].
 	Proposers []int
-	// MaxFaultyCount is the result of CountMaxFaulty. It bounds the consecutive scheduled rounds that faulty members can fail.
+	// MaxFaultyCount is the result of CountMaxFaulty. It bounds the consecutive scheduled views that faulty members can fail.
 	MaxFaultyCount int
-	// HasLottery makes rounds 0 to LastLeaderlessRound leaderless, and the others up to MaxFaultyCount lottery rounds.
+	// HasLottery makes views 0 to LastLeaderlessView leaderless, and the others up to MaxFaultyCount lottery views.
 	HasLottery bool
-	// LastLeaderlessRound is 0 or 1.
-	LastLeaderlessRound uint32
+	// LastLeaderlessView is 0 or 1.
+	LastLeaderlessView uint32
 }
 
-type roundStep struct {
-	round uint32
-	step  Step
+type viewStep struct {
+	view uint32
+	step Step
 }
 
-// requestLevel tracks the highest round that members of a fixed weight request.
+// requestLevel tracks the highest view that members of a fixed weight request.
 type requestLevel struct {
-	round uint32
-	// higherWeight is that of the members that request a higher round. All requests are read only when it reaches the fixed one.
+	view uint32
+	// higherWeight is that of the members that request a higher view. All requests are read only when it reaches the fixed one.
 	higherWeight committee.Weight
 }
 
@@ -75,25 +75,25 @@ type requestLevel struct {
 type Agreement struct {
 	config Config
 
-	// proposals holds the proposals of the lowest rank in each round. There are several if their author equivocates.
+	// proposals holds the proposals of the lowest rank in each view. There are several if their author equivocates.
 	proposals        map[uint32][]Statement
 	prevoteWeights   map[Ballot]committee.Weight
 	precommitWeights map[Ballot]committee.Weight
-	// voters holds the members that have prevoted any value in each round.
+	// voters holds the members that have prevoted any value in each view.
 	voters map[uint32]*committee.Set
-	// supportedValues holds the values that f+1 members have prevoted in one round, in the order of that event.
+	// supportedValues holds the values that f+1 members have prevoted in one view, in the order of that event.
 	supportedValues []chain.Hash
-	// quorumRounds holds the highest round in which a value has a prevote quorum.
-	quorumRounds map[chain.Hash]uint32
-	// quorumCount is the number of ballots with a prevote quorum, and extendedRoundCount that of the rounds which they extended.
-	quorumCount, extendedRoundCount int
-	ownSteps                        map[roundStep]bool
+	// quorumViews holds the highest view in which a value has a prevote quorum.
+	quorumViews map[chain.Hash]uint32
+	// quorumCount is the number of ballots with a prevote quorum, and extendedViewCount that of the views which they extended.
+	quorumCount, extendedViewCount int
+	ownSteps                       map[viewStep]bool
 
-	// requestedRounds holds each member's highest round change, by position minus 1.
-	requestedRounds []uint32
-	// supported has the highest round that f+1 members request, so at least one honest member. agreed has that of q members.
+	// requestedViews holds each member's highest view change, by position minus 1.
+	requestedViews []uint32
+	// supported has the highest view that f+1 members request, so at least one honest member. agreed has that of q members.
 	supported, agreed requestLevel
-	round             uint32
+	view              uint32
 
 	// isLockPossible means that this member has prevoted, or that a ballot has f+1 prevotes. A lock takes that many from
 	// honest members, who send them to all.
@@ -103,41 +103,41 @@ type Agreement struct {
 	lock          *Ballot
 	decision      *Ballot
 
-	timer roundTimer
+	timer viewTimer
 }
 
-// New returns an agreement in round 0.
+// New returns an agreement in view 0.
 func New(config Config) *Agreement {
 	return &Agreement{
 		config:           config,
 		proposals:        map[uint32][]Statement{},
 		voters:           map[uint32]*committee.Set{},
-		quorumRounds:     map[chain.Hash]uint32{},
+		quorumViews:      map[chain.Hash]uint32{},
 		prevoteWeights:   map[Ballot]committee.Weight{},
 		precommitWeights: map[Ballot]committee.Weight{},
-		ownSteps:         map[roundStep]bool{},
-		requestedRounds:  make([]uint32, len(config.Proposers)),
+		ownSteps:         map[viewStep]bool{},
+		requestedViews:   make([]uint32, len(config.Proposers)),
 	}
 }
 
-// Accepts reports whether a statement of another member is worth keeping. It refuses votes for rounds that no honest
+// Accepts reports whether a statement of another member is worth keeping. It refuses votes for views that no honest
 // member has requested, which bounds the state that malicious members can create.
 func (a *Agreement) Accepts(statement Statement) bool {
-	if statement.Step == StepRoundChange {
-		return statement.Round > a.requestedRounds[statement.Author-1]
+	if statement.Step == StepViewChange {
+		return statement.View > a.requestedViews[statement.Author-1]
 	}
-	if statement.Step == StepProposal && a.isScheduled(statement.Round) && statement.Author != a.getScheduledProposer(statement.Round) {
+	if statement.Step == StepProposal && a.isScheduled(statement.View) && statement.Author != a.getScheduledProposer(statement.View) {
 		return false
 	}
-	return statement.Author == a.config.Self || statement.Round <= max(a.round, a.supported.round)+1
+	return statement.Author == a.config.Self || statement.View <= max(a.view, a.supported.view)+1
 }
 
 // Observe adds an authenticated statement, this member's own included. The caller passes each distinct statement once.
 func (a *Agreement) Observe(statement Statement) {
 	ballot := statement.Ballot
 	switch statement.Step {
-	case StepRoundChange:
-		a.observeRoundChange(statement.Author, ballot.Round)
+	case StepViewChange:
+		a.observeViewChange(statement.Author, ballot.View)
 		return
 	case StepProposal:
 		a.observeProposal(statement)
@@ -153,18 +153,18 @@ func (a *Agreement) Observe(statement Statement) {
 		}
 	}
 	if statement.Author == a.config.Self {
-		a.ownSteps[roundStep{ballot.Round, statement.Step}] = true
-		a.round = max(a.round, ballot.Round)
+		a.ownSteps[viewStep{ballot.View, statement.Step}] = true
+		a.view = max(a.view, ballot.View)
 	}
 }
 
 func (a *Agreement) observeProposal(proposal Statement) {
-	switch best := a.proposals[proposal.Round]; {
-	case a.config.ClassifyRound(proposal.Round) == LeaderlessRound:
+	switch best := a.proposals[proposal.View]; {
+	case a.config.ClassifyView(proposal.View) == LeaderlessView:
 	case len(best) == 0 || proposal.Rank < best[0].Rank:
-		a.proposals[proposal.Round] = []Statement{proposal}
+		a.proposals[proposal.View] = []Statement{proposal}
 	case proposal.Rank == best[0].Rank:
-		a.proposals[proposal.Round] = append(best, proposal)
+		a.proposals[proposal.View] = append(best, proposal)
 	}
 }
 
@@ -172,55 +172,55 @@ func (a *Agreement) observePrevote(author int, ballot Ballot) {
 	members := a.config.Committee
 	hadQuorum := a.prevoteWeights[ballot] >= members.GetQuorum()
 	a.prevoteWeights[ballot] += members.GetWeight(author)
-	a.getVoters(ballot.Round).Add(author)
+	a.getVoters(ballot.View).Add(author)
 	if a.prevoteWeights[ballot] > members.GetFaultLimit() && !a.IsSupported(ballot.Value) {
 		a.supportedValues = append(a.supportedValues, ballot.Value)
 	}
 	a.isLockPossible = a.isLockPossible || author == a.config.Self || len(a.supportedValues) > 0
 	if !hadQuorum && a.prevoteWeights[ballot] >= members.GetQuorum() {
 		a.quorumCount++
-		a.quorumRounds[ballot.Value] = max(a.quorumRounds[ballot.Value], ballot.Round)
+		a.quorumViews[ballot.Value] = max(a.quorumViews[ballot.Value], ballot.View)
 		a.highestQuorum = selectHigher(a.highestQuorum, &ballot)
 	}
 }
 
-func (a *Agreement) getVoters(round uint32) *committee.Set {
-	if a.voters[round] == nil {
-		a.voters[round] = a.config.Committee.NewSet()
+func (a *Agreement) getVoters(view uint32) *committee.Set {
+	if a.voters[view] == nil {
+		a.voters[view] = a.config.Committee.NewSet()
 	}
-	return a.voters[round]
+	return a.voters[view]
 }
 
-func (a *Agreement) observeRoundChange(author int, round uint32) {
-	previous := a.requestedRounds[author-1]
-	a.requestedRounds[author-1] = max(previous, round)
+func (a *Agreement) observeViewChange(author int, view uint32) {
+	previous := a.requestedViews[author-1]
+	a.requestedViews[author-1] = max(previous, view)
 	a.updateLevel(&a.supported, a.config.Committee.GetFaultLimit()+1, author, previous)
 	a.updateLevel(&a.agreed, a.config.Committee.GetQuorum(), author, previous)
-	a.round = max(a.round, a.agreed.round)
+	a.view = max(a.view, a.agreed.view)
 }
 
-// updateLevel runs after author has replaced its request for previousRound.
-func (a *Agreement) updateLevel(level *requestLevel, weight committee.Weight, author int, previousRound uint32) {
-	if previousRound <= level.round && a.GetRequestedRound(author) > level.round {
+// updateLevel runs after author has replaced its request for previousView.
+func (a *Agreement) updateLevel(level *requestLevel, weight committee.Weight, author int, previousView uint32) {
+	if previousView <= level.view && a.GetRequestedView(author) > level.view {
 		level.higherWeight += a.config.Committee.GetWeight(author)
 	}
 	if level.higherWeight < weight {
 		return
 	}
-	requests := make([]committee.Sample[uint32], len(a.requestedRounds))
-	for index, requested := range a.requestedRounds {
+	requests := make([]committee.Sample[uint32], len(a.requestedViews))
+	for index, requested := range a.requestedViews {
 		requests[index] = committee.Sample[uint32]{Value: requested, Weight: a.config.Committee.GetWeight(index + 1)}
 	}
-	level.round, _ = committee.FindHighestReached(requests, weight)
+	level.view, _ = committee.FindHighestReached(requests, weight)
 	level.higherWeight = 0
 	for _, request := range requests {
-		if request.Value > level.round {
+		if request.Value > level.view {
 			level.higherWeight += request.Weight
 		}
 	}
 }
 
-// IsSupported reports whether f+1 members have prevoted a value in one round, so at least one honest member.
+// IsSupported reports whether f+1 members have prevoted a value in one view, so at least one honest member.
 func (a *Agreement) IsSupported(value chain.Hash) bool {
 	return slices.Contains(a.supportedValues, value)
 }
@@ -252,16 +252,16 @@ func (a *Agreement) GetLock() (Ballot, bool) {
 	return *a.lock, true
 }
 
-// GetJustification returns a ballot of an earlier round whose prevote quorum the other members need: the one that this
-// member has proposed again in the current round, or else its lock. A round counts as earlier once f+1 members ask to leave
-// it, because malicious requests can take the others to the next round long before this member.
+// GetJustification returns a ballot of an earlier view whose prevote quorum the other members need: the one that this
+// member has proposed again in the current view, or else its lock. A view counts as earlier once f+1 members ask to leave
+// it, because malicious requests can take the others to the next view long before this member.
 func (a *Agreement) GetJustification() (Ballot, bool) {
 	ballot, hasBallot := a.GetLock()
 	if a.highestQuorum != nil && a.hasSigned(StepProposal) {
 		ballot = *a.highestQuorum
 		hasBallot = true
 	}
-	return ballot, hasBallot && ballot.Round < max(a.GetRound(), a.supported.round)
+	return ballot, hasBallot && ballot.View < max(a.GetView(), a.supported.view)
 }
 
 // ListCandidateValues returns the values whose content this member needs: the decision, or else the values that it may
@@ -271,7 +271,7 @@ func (a *Agreement) ListCandidateValues() []chain.Hash {
 		return []chain.Hash{a.decision.Value}
 	}
 	var values []chain.Hash
-	for _, proposal := range a.proposals[a.GetRound()] {
+	for _, proposal := range a.proposals[a.GetView()] {
 		values = append(values, proposal.Value)
 	}
 	if a.highestQuorum != nil {
@@ -280,26 +280,26 @@ func (a *Agreement) ListCandidateValues() []chain.Hash {
 	return values
 }
 
-// GetRound returns the current round. A prevote quorum proves that honest members entered its round.
-func (a *Agreement) GetRound() uint32 {
+// GetView returns the current view. A prevote quorum proves that honest members entered its view.
+func (a *Agreement) GetView() uint32 {
 	if a.highestQuorum != nil {
-		return max(a.round, a.highestQuorum.Round)
+		return max(a.view, a.highestQuorum.View)
 	}
-	return a.round
+	return a.view
 }
 
-// GetRequestedRound returns the highest round that a member has asked for.
-func (a *Agreement) GetRequestedRound(member int) uint32 {
-	return a.requestedRounds[member-1]
+// GetRequestedView returns the highest view that a member has asked for.
+func (a *Agreement) GetRequestedView(member int) uint32 {
+	return a.requestedViews[member-1]
 }
 
-// GetProposer returns the member whose proposal counts in the current round, or 0 if there is none so far.
+// GetProposer returns the member whose proposal counts in the current view, or 0 if there is none so far.
 func (a *Agreement) GetProposer() int {
-	round := a.GetRound()
-	if a.isScheduled(round) {
-		return a.getScheduledProposer(round)
+	view := a.GetView()
+	if a.isScheduled(view) {
+		return a.getScheduledProposer(view)
 	}
-	if best := a.proposals[round]; len(best) > 0 {
+	if best := a.proposals[view]; len(best) > 0 {
 		return best[0].Author
 	}
 	return 0
@@ -307,11 +307,11 @@ func (a *Agreement) GetProposer() int {
 
 // IsUnderway reports whether this member was ready before a restart, or at least f+1 honest members were.
 func (a *Agreement) IsUnderway() bool {
-	return a.GetRound() > 0 || a.hasSigned(StepPrevote)
+	return a.GetView() > 0 || a.hasSigned(StepPrevote)
 }
 
 func selectHigher(current, candidate *Ballot) *Ballot {
-	if current == nil || (candidate != nil && candidate.Round > current.Round) {
+	if current == nil || (candidate != nil && candidate.View > current.View) {
 		return candidate
 	}
 	return current

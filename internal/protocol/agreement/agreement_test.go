@@ -98,7 +98,7 @@ func TestMemberPrevotesOnlyWhenReadyAndDecidesOnQuorum(t *testing.T) {
 func TestLockYieldsOnlyToLaterPrevoteQuorum(t *testing.T) {
 	member := newTestMember(4, 4)
 	member.observeAll(StepPrecommit, Ballot{0, valueA}, 4)
-	member.observeAll(StepRoundChange, Ballot{Round: 2}, 2, 3, 4)
+	member.observeAll(StepViewChange, Ballot{View: 2}, 2, 3, 4)
 	member.observeAll(StepProposal, Ballot{2, valueB}, 3)
 	member.expectSigned(t)
 	member.observeAll(StepPrevote, Ballot{1, valueB}, 1, 2, 3)
@@ -108,7 +108,7 @@ func TestLockYieldsOnlyToLaterPrevoteQuorum(t *testing.T) {
 func TestCatchUpLocksQuorumWithoutOwnPrecommit(t *testing.T) {
 	member := newTestMember(4, 4)
 	member.observeAll(StepPrevote, Ballot{0, valueA}, 1, 2, 3)
-	member.observeAll(StepRoundChange, Ballot{Round: 1}, 2, 3, 4)
+	member.observeAll(StepViewChange, Ballot{View: 1}, 2, 3, 4)
 	member.LockHighestQuorum()
 	member.observeAll(StepProposal, Ballot{1, valueB}, 2)
 	member.expectSigned(t)
@@ -116,7 +116,7 @@ func TestCatchUpLocksQuorumWithoutOwnPrecommit(t *testing.T) {
 
 func TestProposerWaitsForAndProposesHighestQuorum(t *testing.T) {
 	member := newTestMember(3, 4)
-	member.observeAll(StepRoundChange, Ballot{Round: 2}, 2, 3, 4)
+	member.observeAll(StepViewChange, Ballot{View: 2}, 2, 3, 4)
 	member.observeAll(StepPrevote, Ballot{0, valueA}, 1, 2)
 	member.expectSigned(t)
 	member.observeAll(StepPrevote, Ballot{1, valueB}, 1, 2, 4)
@@ -128,100 +128,100 @@ func TestProposerWaitsForAndProposesHighestQuorum(t *testing.T) {
 func TestProposerDoesNotWaitWithAtMostFPrevotes(t *testing.T) {
 	member, ballot := newTestMember(3, 4), Ballot{2, ownValue}
 	member.observeAll(StepPrevote, Ballot{0, valueA}, 1)
-	member.observeAll(StepRoundChange, Ballot{Round: ballot.Round}, 2, 3, 4)
+	member.observeAll(StepViewChange, Ballot{View: ballot.View}, 2, 3, 4)
 	member.expectSigned(t, newStatement(StepProposal, 3, ballot), newStatement(StepPrevote, 3, ballot))
 }
 
 func TestSuspectedProposerSkipsOnlyItsFirstTurn(t *testing.T) {
 	member, ballot := newTestMember(1, 4), Ballot{4, ownValue}
 	member.conditions.IsSuspected = func(proposer int) bool { return proposer == 1 }
-	member.expectSigned(t, newStatement(StepRoundChange, 1, Ballot{Round: 1}))
-	member.observeAll(StepRoundChange, Ballot{Round: ballot.Round}, 1, 2, 3)
+	member.expectSigned(t, newStatement(StepViewChange, 1, Ballot{View: 1}))
+	member.observeAll(StepViewChange, Ballot{View: ballot.View}, 1, 2, 3)
 	member.expectSigned(t, newStatement(StepProposal, 1, ballot), newStatement(StepPrevote, 1, ballot))
 }
 
-func TestOneRoundChangeSkipsAllSuspectedProposers(t *testing.T) {
+func TestOneViewChangeSkipsAllSuspectedProposers(t *testing.T) {
 	member := newTestMember(150, 150)
 	member.conditions.IsSuspected = func(proposer int) bool { return proposer <= 49 }
-	member.expectSigned(t, newStatement(StepRoundChange, 150, Ballot{Round: 49}))
+	member.expectSigned(t, newStatement(StepViewChange, 150, Ballot{View: 49}))
 }
 
-func TestMaliciousMinorityCannotRaiseRound(t *testing.T) {
+func TestMaliciousMinorityCannotRaiseView(t *testing.T) {
 	member := newTestMember(7, 7)
-	member.observeAll(StepRoundChange, Ballot{Round: 1000}, 1, 2)
+	member.observeAll(StepViewChange, Ballot{View: 1000}, 1, 2)
 	member.expectSigned(t)
 	if member.Accepts(newStatement(StepPrevote, 1, Ballot{2, valueA})) || member.Accepts(newStatement(StepProposal, 2, Ballot{0, valueA})) {
-		t.Fatal("accepted a vote for an unsupported round, or a proposal from another member than the proposer")
+		t.Fatal("accepted a vote for an unsupported view, or a proposal from another member than the proposer")
 	}
-	member.observeAll(StepRoundChange, Ballot{Round: 1}, 7)
+	member.observeAll(StepViewChange, Ballot{View: 1}, 7)
 	member.expectSigned(t)
-	member.observeAll(StepRoundChange, Ballot{Round: 3}, 3)
-	member.expectRoundChangeAt(t, 2*timeoutHop*testHopTime, 3)
+	member.observeAll(StepViewChange, Ballot{View: 3}, 3)
+	member.expectViewChangeAt(t, 2*timeoutHop*testHopTime, 3)
 }
 
-func TestScheduledRoundTimeoutGrowsWithVotesAndEveryFPlusOneRounds(t *testing.T) {
+func TestScheduledViewTimeoutGrowsWithVotesAndEveryFPlusOneViews(t *testing.T) {
 	for _, test := range []struct {
-		round       uint32
+		view        uint32
 		hasProposal bool
 		hopCount    int
 	}{{1, false, 3}, {1, true, 6}, {2, false, 6}, {4, false, 12}} {
 		member := newTestMember(4, 4)
-		member.observeAll(StepRoundChange, Ballot{Round: test.round}, 2, 3, 4)
+		member.observeAll(StepViewChange, Ballot{View: test.view}, 2, 3, 4)
 		if test.hasProposal {
-			member.observeAll(StepProposal, Ballot{test.round, valueA}, member.GetProposer())
+			member.observeAll(StepProposal, Ballot{test.view, valueA}, member.GetProposer())
 		}
 		member.signAll()
-		member.expectRoundChangeAt(t, time.Duration(test.hopCount)*testHopTime, test.round+1)
+		member.expectViewChangeAt(t, time.Duration(test.hopCount)*testHopTime, test.view+1)
 	}
 }
 
-func (m *testMember) expectRoundChangeAt(t *testing.T, now time.Duration, round uint32) {
+func (m *testMember) expectViewChangeAt(t *testing.T, now time.Duration, view uint32) {
 	t.Helper()
 	m.conditions.Now = now - 1
 	m.expectSigned(t)
 	m.advanceClock()
-	m.expectSigned(t, newStatement(StepRoundChange, m.config.Self, Ballot{Round: round}))
+	m.expectSigned(t, newStatement(StepViewChange, m.config.Self, Ballot{View: view}))
 	if m.conditions.Now != now {
-		t.Errorf("the round change came at %v, expected %v", m.conditions.Now, now)
+		t.Errorf("the view change came at %v, expected %v", m.conditions.Now, now)
 	}
 }
 
-func TestRequestsOfFPlusOneMembersShortenOnlyLaterScheduledRoundsByAThird(t *testing.T) {
+func TestRequestsOfFPlusOneMembersShortenOnlyLaterScheduledViewsByAThird(t *testing.T) {
 	member := newTestMember(7, 7)
-	member.observeAll(StepRoundChange, Ballot{Round: 1}, 1, 2, 3, 4)
+	member.observeAll(StepViewChange, Ballot{View: 1}, 1, 2, 3, 4)
 	member.expectSigned(t)
-	member.expectRoundChangeAt(t, 3*testHopTime, 1)
-	member.observeAll(StepRoundChange, Ballot{Round: 4}, 1, 2, 3)
-	member.expectRoundChangeAt(t, 5*testHopTime, 2)
+	member.expectViewChangeAt(t, 3*testHopTime, 1)
+	member.observeAll(StepViewChange, Ballot{View: 4}, 1, 2, 3)
+	member.expectViewChangeAt(t, 5*testHopTime, 2)
 }
 
-func TestRequestsOfFPlusOneMembersEndLotteryRoundAfterLocalTimeout(t *testing.T) {
+func TestRequestsOfFPlusOneMembersEndLotteryViewAfterLocalTimeout(t *testing.T) {
 	member := newLotteryMember(1)
 	member.conditions.Hop.Local = testHopTime / 10
-	member.observeAll(StepRoundChange, Ballot{Round: 2}, 1, 2, 3)
+	member.observeAll(StepViewChange, Ballot{View: 2}, 1, 2, 3)
 	member.expectSigned(t)
-	member.expectRoundChangeAt(t, timeoutHop*member.conditions.Hop.Local, 2)
+	member.expectViewChangeAt(t, timeoutHop*member.conditions.Hop.Local, 2)
 }
 
-func TestRestoredMemberNeverVotesTwiceOrInEarlierRound(t *testing.T) {
+func TestRestoredMemberNeverVotesTwiceOrInEarlierView(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		member := newTestMember(4, 4)
-		hasLottery, lastLeaderlessRound := rapid.Bool().Draw(t, "hasLottery"), rapid.Uint32Range(0, 1).Draw(t, "lastLeaderlessRound")
+		hasLottery, lastLeaderlessView := rapid.Bool().Draw(t, "hasLottery"), rapid.Uint32Range(0, 1).Draw(t, "lastLeaderlessView")
 		member.config.HasLottery = hasLottery
 		var stored []Statement
-		signedSteps, highestRound := map[roundStep]bool{}, uint32(0)
+		signedSteps, highestView := map[viewStep]bool{}, uint32(0)
 		for range 150 {
 			statement := Statement{
-				Step:   rapid.SampledFrom([]Step{StepProposal, StepPrevote, StepPrevote, StepRoundChange}).Draw(t, "step"),
+				Step:   rapid.SampledFrom([]Step{StepProposal, StepPrevote, StepPrevote, StepViewChange}).Draw(t, "step"),
 				Author: rapid.IntRange(1, 3).Draw(t, "author"),
-				Ballot: Ballot{rapid.Uint32Range(0, member.GetRound()+1).Draw(t, "round"), rapid.SampledFrom([]chain.Hash{valueA, valueB}).Draw(t, "value")},
+				Ballot: Ballot{rapid.Uint32Range(0, member.GetView()+1).Draw(t, "view"), rapid.SampledFrom([]chain.Hash{valueA, valueB}).Draw(t, "value")},
 			}
 			if member.Accepts(statement) && !slices.Contains(stored, statement) {
 				stored = append(stored, statement)
 			}
 			member = newTestMember(4, 4)
 			member.config.HasLottery = hasLottery
-			member.config.LastLeaderlessRound = lastLeaderlessRound
+			member.config.LastLeaderlessView = lastLeaderlessView
 			member.conditions.WinsLottery = func(uint32) bool { return true }
 			for _, restored := range rapid.Permutation(stored).Draw(t, "order") {
 				member.Observe(restored)
@@ -230,23 +230,23 @@ func TestRestoredMemberNeverVotesTwiceOrInEarlierRound(t *testing.T) {
 			member.conditions.Now = prevoteHop * testHopTime
 			for _, signed := range append(early, member.signAll()...) {
 				stored = append(stored, signed)
-				if signed.Step == StepRoundChange {
+				if signed.Step == StepViewChange {
 					continue
 				}
-				if signedSteps[roundStep{signed.Round, signed.Step}] || signed.Round < highestRound {
+				if signedSteps[viewStep{signed.View, signed.Step}] || signed.View < highestView {
 					t.Fatalf("signed %v after %v", signed, signedSteps)
 				}
-				signedSteps[roundStep{signed.Round, signed.Step}], highestRound = true, signed.Round
+				signedSteps[viewStep{signed.View, signed.Step}], highestView = true, signed.View
 			}
 		}
 	})
 }
 
 func TestOnlyPrevoteQuorumOverridesObjection(t *testing.T) {
-	for _, round := range []uint32{0, 5, 14} {
-		member, ballot := newTestMember(13, 13), Ballot{round, valueA}
+	for _, view := range []uint32{0, 5, 14} {
+		member, ballot := newTestMember(13, 13), Ballot{view, valueA}
 		member.conditions.ObjectsTo = func(chain.Hash) bool { return true }
-		member.observeAll(StepRoundChange, Ballot{Round: round}, member.config.Proposers...)
+		member.observeAll(StepViewChange, Ballot{View: view}, member.config.Proposers...)
 		member.observeAll(StepProposal, ballot, member.GetProposer())
 		member.observeAll(StepPrevote, ballot, 1, 2, 3, 4, 5, 6, 7, 8)
 		member.expectSigned(t)
@@ -255,18 +255,18 @@ func TestOnlyPrevoteQuorumOverridesObjection(t *testing.T) {
 	}
 }
 
-// newLotteryMember returns member 7 of 7, which has just entered round.
-func newLotteryMember(round uint32) *testMember {
+// newLotteryMember returns member 7 of 7, which has just entered view.
+func newLotteryMember(view uint32) *testMember {
 	member := newTestMember(7, 7)
 	member.config.HasLottery = true
-	if round > 0 {
+	if view > 0 {
 		member.observeAll(StepPrevote, Ballot{0, ownValue}, 7)
 	}
-	member.observeAll(StepRoundChange, Ballot{Round: round}, member.config.Proposers...)
+	member.observeAll(StepViewChange, Ballot{View: view}, member.config.Proposers...)
 	return member
 }
 
-func TestLeaderlessRoundIgnoresProposalsAndTimesOutOnlyAfterQuorumOfPrevotes(t *testing.T) {
+func TestLeaderlessViewIgnoresProposalsAndTimesOutOnlyAfterQuorumOfPrevotes(t *testing.T) {
 	member := newLotteryMember(0)
 	member.observeAll(StepProposal, Ballot{0, valueA}, 1)
 	member.expectSigned(t, newStatement(StepPrevote, 7, Ballot{0, ownValue}))
@@ -276,10 +276,10 @@ func TestLeaderlessRoundIgnoresProposalsAndTimesOutOnlyAfterQuorumOfPrevotes(t *
 	member.expectSigned(t)
 	member.observeAll(StepPrevote, Ballot{0, valueB}, 4)
 	member.expectSigned(t)
-	member.expectRoundChangeAt(t, time.Hour+2*testHopTime, 1)
+	member.expectViewChangeAt(t, time.Hour+2*testHopTime, 1)
 }
 
-func TestLotteryRoundPrevotesLowestRankAfterTwoHops(t *testing.T) {
+func TestLotteryViewPrevotesLowestRankAfterTwoHops(t *testing.T) {
 	member := newLotteryMember(1)
 	member.conditions.IsSuspected = func(int) bool { return true }
 	member.Observe(Statement{StepProposal, 1, Ballot{1, valueA}, 20})
@@ -290,7 +290,7 @@ func TestLotteryRoundPrevotesLowestRankAfterTwoHops(t *testing.T) {
 	member.expectSigned(t)
 	member.advanceClock()
 	member.expectSigned(t, newStatement(StepPrevote, 7, Ballot{1, valueB}))
-	member.expectRoundChangeAt(t, 4*testHopTime, 2)
+	member.expectViewChangeAt(t, 4*testHopTime, 2)
 }
 
 func TestLotteryTimesDependOnOwnDiskButNotOnMeasuredHop(t *testing.T) {
@@ -317,7 +317,7 @@ func TestPrevotesOfFPlusOneMembersEndWaitForProposals(t *testing.T) {
 	member.expectSigned(t, newStatement(StepPrevote, 7, ballot))
 }
 
-func TestSplitLeaderlessRoundEndsWhenNothingIsAwaited(t *testing.T) {
+func TestSplitLeaderlessViewEndsWhenNothingIsAwaited(t *testing.T) {
 	member := newLotteryMember(0)
 	member.conditions.IsSuspected = func(member int) bool { return member == 6 }
 	member.observeAll(StepPrevote, Ballot{0, valueA}, 1, 2, 3, 4)
@@ -326,34 +326,34 @@ func TestSplitLeaderlessRoundEndsWhenNothingIsAwaited(t *testing.T) {
 	member.observeAll(StepPrevote, Ballot{0, valueB}, 5)
 	member.expectSigned(t)
 	member.conditions.IsValid = func(chain.Hash) bool { return true }
-	member.expectSigned(t, newStatement(StepRoundChange, 7, Ballot{Round: 1}))
+	member.expectSigned(t, newStatement(StepViewChange, 7, Ballot{View: 1}))
 }
 
-// newSplitMember returns a member of version 3 that has seen round 0 split, and awaits the prevote of member 6.
+// newSplitMember returns a member of version 3 that has seen view 0 split, and awaits the prevote of member 6.
 func newSplitMember() *testMember {
 	member := newLotteryMember(0)
-	member.config.LastLeaderlessRound = 1
+	member.config.LastLeaderlessView = 1
 	member.observeAll(StepPrevote, Ballot{0, valueA}, 1, 2, 3, 4)
 	member.observeAll(StepPrevote, Ballot{0, valueB}, 5)
 	member.signAll()
 	return member
 }
 
-func TestSilentMemberIsAwaitedOnlyBeforeRoundWithProposals(t *testing.T) {
+func TestSilentMemberIsAwaitedOnlyBeforeViewWithProposals(t *testing.T) {
 	member := newSplitMember()
 	member.conditions.IsSilent = func(member int) bool { return member == 6 }
-	member.expectSigned(t, newStatement(StepRoundChange, 7, Ballot{Round: 1}))
-	member.observeAll(StepRoundChange, Ballot{Round: 1}, 1, 2, 3, 4)
+	member.expectSigned(t, newStatement(StepViewChange, 7, Ballot{View: 1}))
+	member.observeAll(StepViewChange, Ballot{View: 1}, 1, 2, 3, 4)
 	member.observeAll(StepPrevote, Ballot{1, valueA}, 1, 2, 3, 4)
 	member.expectSigned(t, newStatement(StepPrevote, 7, Ballot{1, ownValue}))
-	member.expectRoundChangeAt(t, 4*testHopTime, 2)
+	member.expectViewChangeAt(t, 4*testHopTime, 2)
 }
 
-func TestSecondLeaderlessRoundAwaitsEarlierValuesForTwoHops(t *testing.T) {
+func TestSecondLeaderlessViewAwaitsEarlierValuesForTwoHops(t *testing.T) {
 	for _, isValueFetched := range []bool{true, false} {
 		member := newSplitMember()
 		member.conditions.IsValid = func(value chain.Hash) bool { return value != valueB }
-		member.observeAll(StepRoundChange, Ballot{Round: 1}, member.config.Proposers...)
+		member.observeAll(StepViewChange, Ballot{View: 1}, member.config.Proposers...)
 		member.expectSigned(t)
 		if isValueFetched {
 			member.conditions.IsValid = func(chain.Hash) bool { return true }
@@ -369,10 +369,10 @@ func TestSecondLeaderlessRoundAwaitsEarlierValuesForTwoHops(t *testing.T) {
 	}
 }
 
-func TestSecondLeaderlessRoundKeepsLock(t *testing.T) {
+func TestSecondLeaderlessViewKeepsLock(t *testing.T) {
 	member := newSplitMember()
 	member.observeAll(StepPrecommit, Ballot{0, valueA}, 7)
-	member.observeAll(StepRoundChange, Ballot{Round: 1}, member.config.Proposers...)
+	member.observeAll(StepViewChange, Ballot{View: 1}, member.config.Proposers...)
 	member.expectSigned(t, newStatement(StepPrevote, 7, Ballot{1, valueA}))
 }
 
@@ -384,28 +384,28 @@ func TestLotteryWinnerProposesAndJustifiesLateQuorum(t *testing.T) {
 	member.advanceClock()
 	member.expectSigned(t, newStatement(StepProposal, 7, Ballot{2, valueA}))
 	if ballot, _ := member.GetJustification(); ballot != (Ballot{1, valueA}) {
-		t.Errorf("the justification is %v, expected the prevote quorum of round 1", ballot)
+		t.Errorf("the justification is %v, expected the prevote quorum of view 1", ballot)
 	}
 }
 
-func TestRoundsAboveFaultLimitAreScheduled(t *testing.T) {
+func TestViewsAboveFaultLimitAreScheduled(t *testing.T) {
 	member := newLotteryMember(3)
 	if member.GetProposer() != 4 || member.Accepts(newStatement(StepProposal, 1, Ballot{3, valueA})) {
-		t.Errorf("the proposer of round 3 is %d, expected only member 4", member.GetProposer())
+		t.Errorf("the proposer of view 3 is %d, expected only member 4", member.GetProposer())
 	}
 }
 
-func TestMemberThatIsReadyAfterLeaderlessRoundStillPrevotesInIt(t *testing.T) {
+func TestMemberThatIsReadyAfterLeaderlessViewStillPrevotesInIt(t *testing.T) {
 	member := newLotteryMember(0)
-	member.observeAll(StepRoundChange, Ballot{Round: 1}, member.config.Proposers...)
+	member.observeAll(StepViewChange, Ballot{View: 1}, member.config.Proposers...)
 	member.expectSigned(t, newStatement(StepPrevote, 7, Ballot{0, ownValue}))
 }
 
-func TestLotteryHopTimeGrowsOnlyDuringLongRounds(t *testing.T) {
+func TestLotteryHopTimeGrowsOnlyDuringLongViews(t *testing.T) {
 	config := Config{Committee: committee.NewEqual(150, 52), MaxFaultyCount: 49, HasLottery: true}
-	for round, factor := range map[uint32]int{4: 1, 5: 2, 7: 4, 12: 16, 13: 1, 50: 2} {
-		if hopTime, expected := config.scaleHopTime(round, testHopTime), time.Duration(factor)*testHopTime; hopTime != expected {
-			t.Errorf("hop time of round %d is %v, expected %v", round, hopTime, expected)
+	for view, factor := range map[uint32]int{4: 1, 5: 2, 7: 4, 12: 16, 13: 1, 50: 2} {
+		if hopTime, expected := config.scaleHopTime(view, testHopTime), time.Duration(factor)*testHopTime; hopTime != expected {
+			t.Errorf("hop time of view %d is %v, expected %v", view, hopTime, expected)
 		}
 	}
 }
@@ -415,14 +415,14 @@ func TestQuorumsCountWeight(t *testing.T) {
 	m := newTestMember(1, 7)
 	m.config.Committee = committee.New([]committee.Weight{1, 4, 4, 1, 1, 1, 1}, 5)
 	ballot := Ballot{Value: valueA}
-	m.observeAll(StepRoundChange, Ballot{Round: 5}, 4, 5, 6, 7)
+	m.observeAll(StepViewChange, Ballot{View: 5}, 4, 5, 6, 7)
 	m.observeAll(StepPrecommit, ballot, 2, 4, 5, 6, 7)
-	if _, isDecided := m.GetDecision(); isDecided || m.supported.round != 0 {
-		t.Errorf("isDecided is %t after precommits of weight 8, and supportedRound is %d after requests of weight 4", isDecided, m.supported.round)
+	if _, isDecided := m.GetDecision(); isDecided || m.supported.view != 0 {
+		t.Errorf("isDecided is %t after precommits of weight 8, and supportedView is %d after requests of weight 4", isDecided, m.supported.view)
 	}
-	m.observeAll(StepRoundChange, Ballot{Round: 2}, 2, 3)
+	m.observeAll(StepViewChange, Ballot{View: 2}, 2, 3)
 	m.observeAll(StepPrecommit, ballot, 3)
-	if _, isDecided := m.GetDecision(); !isDecided || m.round != 2 {
-		t.Errorf("isDecided is %t and the round is %d after a weight of 12, expected true and 2", isDecided, m.round)
+	if _, isDecided := m.GetDecision(); !isDecided || m.view != 2 {
+		t.Errorf("isDecided is %t and the view is %d after a weight of 12, expected true and 2", isDecided, m.view)
 	}
 }

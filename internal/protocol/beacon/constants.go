@@ -44,17 +44,17 @@ const (
 	firstLinkCount   = 4
 	firstMemberCount = 2
 	// From this attempt on, the peers probably lack the round: backfill only probes, and members are dialed or reached
-	// through relays.
+	// through proxies.
 	firstProbeAttempt = 2
 
-	// Gossip links relay partial signatures from linkRelayDelay after a round became due. A stall probes with every
-	// linkProbeInterval-th chain-paced round, or one clock-paced round per linkProbePeriod. For linkRelayDuration after a
-	// success, all stalled rounds are relayed.
+	// Gossip links proxy partial signatures from linkProxyDelay after a round became due. A stall probes with every
+	// linkProbeInterval-th chain-paced round, or one clock-paced round per linkProbePeriod. For linkProxyDuration after a
+	// success, all stalled rounds are proxied.
 	linkProbePeriod   = 6 * time.Second
-	linkRelayDelay    = 3 * time.Second
+	linkProxyDelay    = 3 * time.Second
 	linkProbeInterval = 32
-	linkRelayDuration = 30 * time.Second
-	// gapWindowSize rounds without timers are relayed at a time. gapForwardDelay lets their subscriptions arrive together.
+	linkProxyDuration = 30 * time.Second
+	// gapWindowSize rounds without timers are proxied at a time. gapForwardDelay lets their subscriptions arrive together.
 	gapWindowSize   = 16
 	gapForwardDelay = 100 * time.Millisecond
 

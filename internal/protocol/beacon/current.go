@@ -20,7 +20,7 @@ type currentTimers struct {
 func (p *pendingRound) isBackfilled() bool { return p.timers != nil && p.timers.isBackfilled }
 
 // openCurrentRounds starts the timers of the rounds that have become due. A round stays current when later ones follow, so
-// a late one keeps its collectors, its partial signatures and its relays.
+// a late one keeps its collectors, its partial signatures and its proxies.
 func (t *roundTable) openCurrentRounds(e *epochState) {
 	dueRound := e.marks.due
 	for _, round := range e.listNewCurrent(dueRound) {

@@ -48,8 +48,8 @@ type epochState struct {
 	// highest due one.
 	current     []*pendingRound
 	openedRound uint64
-	// Until linkRelaysUntil, every stalled round is relayed on gossip links.
-	linkRelaysUntil time.Duration
+	// Until linkProxiesUntil, every stalled round is proxied on gossip links.
+	linkProxiesUntil time.Duration
 	// excluded holds the peers that sent an invalid signature. Their signatures are ignored.
 	excluded map[chain.ValidatorID]bool
 	// missingSince is armed while a request for a due round is unanswered. Each new round restarts it.
@@ -64,7 +64,7 @@ type epochState struct {
 	meshSample         connectionSample
 	gapScan            gapScanState
 	dials              dialState
-	gaps               gapRelayState
+	gaps               gapProxyState
 	presigning         presignState
 	// refundedRounds holds, by position, the highest round whose partial signature was refunded.
 	refundedRounds map[int]uint64

@@ -24,7 +24,7 @@ type fetchTable struct {
 	rounds    *roundTable
 	requester *requester
 	fetches   []*fetch
-	// delegationLimiter limits the rounds that this node has the members sign on behalf of peers, also for relays.
+	// delegationLimiter limits the rounds that this node has the members sign on behalf of peers, also for proxies.
 	delegationLimiter productionLimiter
 }
 

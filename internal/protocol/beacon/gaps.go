@@ -7,12 +7,12 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/timing"
 )
 
-// gapRelayState extends the relays on gossip links to rounds that have no timers on the relaying node: old ones, and those
+// gapProxyState extends the proxies on gossip links to rounds that have no timers on the proxying node: old ones, and those
 // that its chain node has not released.
 //
 // Nothing tells a node that such a round is stalled, so it follows a peer's subscription. No peer can select the round: it
 // is the lowest one that the node lacks, on which connected nodes agree. After a success it is the lowest gapWindowSize.
-type gapRelayState struct {
+type gapProxyState struct {
 	backoff
 	// lowestRound is the lowest missing round when the attempts were last restarted.
 	lowestRound uint64
@@ -20,26 +20,26 @@ type gapRelayState struct {
 	window []uint64
 }
 
-// restartGapRelays is called on evidence that the lowest missing round needs no relay yet.
-func (e *epochState) restartGapRelays(now time.Duration) {
-	e.gaps.backoff = backoff{dueAt: now + linkRelayDelay}
+// restartGapProxies is called on evidence that the lowest missing round needs no proxy yet.
+func (e *epochState) restartGapProxies(now time.Duration) {
+	e.gaps.backoff = backoff{dueAt: now + linkProxyDelay}
 	e.gaps.lowestRound = e.Rounds.FindMissing(0)
 }
 
-// isRelayedGap reports whether p must stay open for a subscription on a gossip link.
-func (p *pendingRound) isRelayedGap() bool {
-	return slices.Contains(p.epoch.gaps.window, p.Round) && (p.relay.isOnLinks || p.relay.hasLinkSubscriber())
+// isProxiedGap reports whether p must stay open for a subscription on a gossip link.
+func (p *pendingRound) isProxiedGap() bool {
+	return slices.Contains(p.epoch.gaps.window, p.Round) && (p.proxy.isOnLinks || p.proxy.hasLinkSubscriber())
 }
 
-func (r *relayState) hasLinkSubscriber() bool {
+func (r *proxyState) hasLinkSubscriber() bool {
 	return slices.ContainsFunc(r.subscribers, func(s subscriber) bool { return !s.route.IsMesh })
 }
 
-// advanceGapRelays repeats its subscriptions with each attempt, because a peer that lacked a lower round has dropped them.
-func (c *collector) advanceGapRelays(e *epochState) {
+// advanceGapProxies repeats its subscriptions with each attempt, because a peer that lacked a lower round has dropped them.
+func (c *collector) advanceGapProxies(e *epochState) {
 	state := &e.gaps
 	if state.lowestRound == 0 || e.Rounds.Contains(state.lowestRound) {
-		e.restartGapRelays(c.now.Monotonic)
+		e.restartGapProxies(c.now.Monotonic)
 	}
 	c.updateGapWindow(e)
 	stalled := c.listStalledGaps(e)
@@ -50,7 +50,7 @@ func (c *collector) advanceGapRelays(e *epochState) {
 	isAttempt := sendAt <= c.now.Monotonic
 	if isAttempt {
 		state.attemptCount++
-		state.dueAt = c.now.Monotonic + timing.ComputeBackoff(linkRelayDelay, maxRetryDelay, state.attemptCount)
+		state.dueAt = c.now.Monotonic + timing.ComputeBackoff(linkProxyDelay, maxRetryDelay, state.attemptCount)
 		sendAt = state.dueAt
 	}
 	c.outbox.WakeAt.ArmBy(sendAt)
@@ -59,7 +59,7 @@ func (c *collector) advanceGapRelays(e *epochState) {
 	}
 	for _, round := range stalled {
 		p := e.openRound(round, c.now.Monotonic)
-		if isAttempt || !p.relay.isOnLinks {
+		if isAttempt || !p.proxy.isOnLinks {
 			c.requestOnAllLinks(p, priorityBackfill)
 		}
 		c.serveLinks(p)
@@ -68,7 +68,7 @@ func (c *collector) advanceGapRelays(e *epochState) {
 
 func (c *collector) updateGapWindow(e *epochState) {
 	size := uint64(1)
-	if c.now.Monotonic < e.linkRelaysUntil {
+	if c.now.Monotonic < e.linkProxiesUntil {
 		size = gapWindowSize
 	}
 	e.gaps.window = e.gaps.window[:0]
@@ -84,11 +84,11 @@ func (c *collector) updateGapWindow(e *epochState) {
 func (c *collector) listStalledGaps(e *epochState) (rounds []uint64) {
 	for _, round := range e.gaps.window {
 		p := e.pending[round]
-		if p != nil && (p.mayComplete() || (p.timers != nil && c.now.Monotonic < p.timers.dueSince+c.load.scaleTimeout(linkRelayDelay))) {
+		if p != nil && (p.mayComplete() || (p.timers != nil && c.now.Monotonic < p.timers.dueSince+c.load.scaleTimeout(linkProxyDelay))) {
 			continue
 		}
 		isSignable := e.canSign(round) && round <= e.marks.released && !e.hasMistakenRelease()
-		if (p != nil && p.relay.hasLinkSubscriber()) || (isSignable && c.needsLinkRelays(e)) {
+		if (p != nil && p.proxy.hasLinkSubscriber()) || (isSignable && c.needsLinkProxies(e)) {
 			rounds = append(rounds, round)
 		}
 	}

@@ -143,7 +143,7 @@ func (p *pendingRound) hasJob() bool {
 	if p.isClosed || p.isRunning || p.epoch.isEarly(p.Round) {
 		return false
 	}
-	return p.mustSign() || p.mayComplete() || len(p.relay.unverified) > 0
+	return p.mustSign() || p.mayComplete() || len(p.proxy.unverified) > 0
 }
 
 func (t *roundTable) queueJob(p *pendingRound) {
@@ -211,7 +211,7 @@ func newJob(p *pendingRound, class Class, now time.Duration) *Job {
 		job.candidate = p.candidates[0]
 	case !p.canAggregate():
 		job.kind = jobVerify
-		job.candidate = p.relay.unverified[0]
+		job.candidate = p.proxy.unverified[0]
 	default:
 		job.kind = jobAggregate
 		if p.hasFailedAggregate {
@@ -296,8 +296,8 @@ func (m *Machine) HandleJob(now timing.Instant, job *Job) Output {
 		m.outbox.counters.Signed++
 		p.signing.signature = job.ownPartial
 		m.signer.sendPartial(p)
-		if p.relay.servesLinks {
-			m.collector.relayHeldPartials(p)
+		if p.proxy.servesLinks {
+			m.collector.proxyHeldPartials(p)
 		}
 	case job.kind == jobVerify && job.candidate.signer != 0:
 		m.collector.handleVerifiedPartial(p, job.candidate)
@@ -357,6 +357,6 @@ func (t *roundTable) excludePeer(p *pendingRound, peer chain.ValidatorID) {
 	for _, other := range e.pending {
 		other.deletePartial(signer)
 		other.candidates = slices.DeleteFunc(other.candidates, isFromPeer)
-		other.relay.unverified = slices.DeleteFunc(other.relay.unverified, isFromPeer)
+		other.proxy.unverified = slices.DeleteFunc(other.proxy.unverified, isFromPeer)
 	}
 }

@@ -233,16 +233,16 @@ func (m *Machine) HandleMessage(now timing.Instant, from Route, message Message)
 		m.backfiller.handleHighestRound(e, from, message)
 	case message.Kind == KindRequest:
 		m.handleRequest(e, from, message)
-	case message.Kind == KindRelayedPartial && !from.IsMesh && !e.excluded[from.Peer]:
-		m.collector.handleRelayedPartial(e, from.Peer, message)
+	case message.Kind == KindProxiedPartial && !from.IsMesh && !e.excluded[from.Peer]:
+		m.collector.handleProxiedPartial(e, from.Peer, message)
 	case e.excluded[from.Peer], message.Kind != KindRound && (!e.isMemberRoute(from) || !e.canCollect(message.Round)):
 		m.outbox.chargePeer(from.Peer, unusedSignatureCost)
 	case message.Kind == KindRound:
 		m.rounds.handleCandidate(e, from, message)
 	case message.Kind == KindPartial:
 		m.collector.handlePartial(e, from.Peer, message)
-	case message.Kind == KindRelayedPartial:
-		m.collector.handleRelayedPartial(e, from.Peer, message)
+	case message.Kind == KindProxiedPartial:
+		m.collector.handleProxiedPartial(e, from.Peer, message)
 	}
 	return m.outbox.takeOutput()
 }
@@ -277,7 +277,7 @@ func (m *Machine) handleRequest(e *epochState, from Route, message Message) {
 			m.outbox.chargePeer(from.Peer, signingCost)
 		}
 		if message.Unconnected != nil {
-			m.collector.startRelay(p, from, message.Unconnected)
+			m.collector.startProxy(p, from, message.Unconnected)
 		}
 	case message.IsUrgent:
 		m.fetches.fetchForPeer(p, from.Peer)
@@ -298,8 +298,8 @@ func (m *Machine) HandleTimer(now timing.Instant) Output {
 		m.rounds.openCurrentRounds(e)
 		m.signer.advanceSigning(e)
 		m.requester.advanceCurrentRounds(e)
-		m.collector.advanceLinkRelays(e)
-		m.collector.advanceGapRelays(e)
+		m.collector.advanceLinkProxies(e)
+		m.collector.advanceGapProxies(e)
 		m.backfiller.advanceComparison(e)
 		m.backfiller.pushEarlyRounds(e)
 	}
@@ -338,7 +338,7 @@ func (m *Machine) HandleConnected(now timing.Instant, route Route) Output {
 		}
 		isSampled := !route.IsMesh || e.meshSample.admitConnection(now.Monotonic)
 		m.requester.repeatRequests(e, route, isSampled)
-		m.collector.repeatLinkRelays(e, route)
+		m.collector.repeatLinkProxies(e, route)
 		if isSampled && e.needsComparison() {
 			m.backfiller.sendHighestRound(e, route)
 		}

@@ -122,7 +122,7 @@ func TestQueuedSignatureIsNotSentAfterTheEpochsEnd(t *testing.T) {
 }
 
 // The receiver would otherwise ignore this honest member for the rest of the epoch.
-func TestInvalidPartialIsNotRelayed(t *testing.T) {
+func TestInvalidPartialIsNotProxied(t *testing.T) {
 	const signerShareIndex = 3
 	member := newTestMember(chain.ChainPaced)
 	key := Key{1, 1}
@@ -143,15 +143,15 @@ func TestInvalidPartialIsNotRelayed(t *testing.T) {
 }
 
 func TestDecodeMessageRejectsFieldsOutOfRange(t *testing.T) {
-	relay := func(shareIndex uint32, signatureSize int) *wire.BeaconFrame {
-		relayed := &wire.BeaconRelayedPartial{ShareIndex: shareIndex, Signature: make([]byte, signatureSize)}
-		return &wire.BeaconFrame{Payload: &wire.BeaconFrame_RelayedPartial{RelayedPartial: relayed}}
+	proxy := func(shareIndex uint32, signatureSize int) *wire.BeaconFrame {
+		proxied := &wire.BeaconProxiedPartial{ShareIndex: shareIndex, Signature: make([]byte, signatureSize)}
+		return &wire.BeaconFrame{Payload: &wire.BeaconFrame_ProxiedPartial{ProxiedPartial: proxied}}
 	}
 	for name, frame := range map[string]*wire.BeaconFrame{
-		"share index 0":        relay(0, 96),
-		"high share index":     relay(chain.MaxWeightedCommitteeSize+1, 96),
-		"short signature":      relay(1, 95),
-		"long signature":       relay(1, maxPartialSize+96),
+		"share index 0":        proxy(0, 96),
+		"high share index":     proxy(chain.MaxWeightedCommitteeSize+1, 96),
+		"short signature":      proxy(1, 95),
+		"long signature":       proxy(1, maxPartialSize+96),
 		"high preceding count": {Round: 1000, Payload: &wire.BeaconFrame_Request{Request: &wire.BeaconRequest{PrecedingCount: maxCopyBatchSize}}},
 		"preceding round 0":    {Round: 5, Payload: &wire.BeaconFrame_Request{Request: &wire.BeaconRequest{PrecedingCount: 5}}},
 		"long bitmap":          {Payload: &wire.BeaconFrame_Request{Request: &wire.BeaconRequest{UnconnectedMembers: make([]byte, maxBitmapSize+1)}}},
@@ -181,34 +181,34 @@ func (m *testMember) endEpoch() {
 	m.SetEpochs(m.now, []Epoch{epoch})
 }
 
-// relayOwnPartial reports whether the member relays its own verified partial signature of p to a subscriber.
-func (m *testMember) relayOwnPartial(p *pendingRound) bool {
+// proxyOwnPartial reports whether the member proxies its own verified partial signature of p to a subscriber.
+func (m *testMember) proxyOwnPartial(p *pendingRound) bool {
 	p.putPartial(1, heldPartial{isVerified: true})
-	p.relay.addSubscriber(m.peers[0], big.NewInt(1<<1))
-	m.collector.relayHeldPartials(p)
-	return slices.ContainsFunc(m.outbox.Messages, func(sent Envelope) bool { return sent.Message.Kind == KindRelayedPartial })
+	p.proxy.addSubscriber(m.peers[0], big.NewInt(1<<1))
+	m.collector.proxyHeldPartials(p)
+	return slices.ContainsFunc(m.outbox.Messages, func(sent Envelope) bool { return sent.Message.Kind == KindProxiedPartial })
 }
 
-func TestOwnPartialIsNotRelayedAfterTheEpochsEnd(t *testing.T) {
+func TestOwnPartialIsNotProxiedAfterTheEpochsEnd(t *testing.T) {
 	for _, hasEnded := range []bool{false, true} {
 		member := newTestMember(0)
 		p := member.signCurrentRound(t)
 		if hasEnded {
 			member.endEpoch()
 		}
-		if isRelayed := member.relayOwnPartial(p); isRelayed == hasEnded {
-			t.Errorf("hasEnded is %t, and isRelayed is %t", hasEnded, isRelayed)
+		if isProxied := member.proxyOwnPartial(p); isProxied == hasEnded {
+			t.Errorf("hasEnded is %t, and isProxied is %t", hasEnded, isProxied)
 		}
 	}
 }
 
-func TestOwnPartialIsNotRelayedAboveTheMark(t *testing.T) {
+func TestOwnPartialIsNotProxiedAboveTheMark(t *testing.T) {
 	for _, mark := range []uint64{1, 2} {
 		member := newTestMember(chain.ChainPaced)
 		member.ReleaseRound(member.now, Key{1, mark})
 		p := member.rounds.epochs[0].openRound(2, member.now.Monotonic)
-		if isRelayed := member.relayOwnPartial(p); isRelayed != (mark == p.Round) {
-			t.Errorf("with the mark %d, isRelayed is %t for round %d", mark, isRelayed, p.Round)
+		if isProxied := member.proxyOwnPartial(p); isProxied != (mark == p.Round) {
+			t.Errorf("with the mark %d, isProxied is %t for round %d", mark, isProxied, p.Round)
 		}
 	}
 }
@@ -280,26 +280,26 @@ func TestFewOfManyNewMeshConnectionsAreCompared(t *testing.T) {
 	}
 }
 
-func TestOnlyTheFirstMembersInTheOrderAreAskedForRelays(t *testing.T) {
+func TestOnlyTheFirstMembersInTheOrderAreAskedForProxies(t *testing.T) {
 	member := newTestMember(chain.ChainPaced)
 	for _, route := range member.peers[:100] {
 		member.HandleConnected(member.now, route)
 	}
 	p := member.rounds.epochs[0].openRound(1, 0)
-	p.relay.isRequested = true
+	p.proxy.isRequested = true
 	member.requester.sendRequest(p, slices.Clone(member.peers[:100]), countAskingMembers(1))
-	var relays, others []Route
+	var proxies, others []Route
 	for _, envelope := range member.outbox.takeOutput().Messages {
 		if envelope.Message.Unconnected != nil {
-			relays = append(relays, envelope.Routes...)
+			proxies = append(proxies, envelope.Routes...)
 		} else {
 			others = append(others, envelope.Routes...)
 		}
 	}
 	isSelf := func(route Route) bool { return route.Peer == member.Machine.peers.Self }
 	expected := slices.DeleteFunc(member.Machine.peers.rankCollectors(p, 25), isSelf)[:24]
-	if !slices.Equal(relays, expected) || len(others) != 76 {
-		t.Errorf("%d members are asked for relays and %d are not, expected the first 24 in the order and 76", len(relays), len(others))
+	if !slices.Equal(proxies, expected) || len(others) != 76 {
+		t.Errorf("%d members are asked for proxies and %d are not, expected the first 24 in the order and 76", len(proxies), len(others))
 	}
 }
 

@@ -38,8 +38,8 @@ const (
 	KindRequest
 	// KindHighestRound states the sender's highest round of the epoch, and asks for a higher one.
 	KindHighestRound
-	// KindRelayedPartial carries the partial signature of another member, which the sender has verified.
-	KindRelayedPartial
+	// KindProxiedPartial carries the partial signature of another member, which the sender has verified.
+	KindProxiedPartial
 )
 
 // Message is one frame on the mesh or on gossip's beacon topic.
@@ -52,11 +52,11 @@ type Message struct {
 	Partial []byte
 	// IsUrgent marks a request for a round that is current on the sender, or that a client waits for.
 	IsUrgent bool
-	// Unconnected may be nil. In a request it has a bit for each position whose partial signature is to be relayed.
+	// Unconnected may be nil. In a request it has a bit for each position whose partial signature is to be proxied.
 	Unconnected *big.Int
 	// PrecedingCount extends a request to the group signatures that the receiver holds of that many lower rounds.
 	PrecedingCount uint64
-	// Signer is the position of the member whose partial signature is relayed.
+	// Signer is the position of the member whose partial signature is proxied.
 	Signer int
 	// Below, unless it is 0, restricts a comparison of highest rounds to the rounds below it.
 	Below uint64
@@ -92,16 +92,16 @@ func DecodeMessage(frame *wire.BeaconFrame) (Message, error) {
 	case *wire.BeaconFrame_HighestRound:
 		message.Kind = KindHighestRound
 		message.Below = payload.HighestRound.GetBelow()
-	case *wire.BeaconFrame_RelayedPartial:
-		signer := payload.RelayedPartial.GetShareIndex()
+	case *wire.BeaconFrame_ProxiedPartial:
+		signer := payload.ProxiedPartial.GetShareIndex()
 		if signer == 0 || signer > chain.MaxWeightedCommitteeSize {
 			return Message{}, fmt.Errorf("share_index is %d, expected 1 to %d", signer, chain.MaxWeightedCommitteeSize)
 		}
-		message.Kind = KindRelayedPartial
+		message.Kind = KindProxiedPartial
 		message.Signer = int(signer)
-		message.Partial = payload.RelayedPartial.GetSignature()
+		message.Partial = payload.ProxiedPartial.GetSignature()
 	}
-	size, isPartial := len(message.Partial), message.Kind == KindPartial || message.Kind == KindRelayedPartial
+	size, isPartial := len(message.Partial), message.Kind == KindPartial || message.Kind == KindProxiedPartial
 	if isPartial && (size == 0 || size%int(bls.Compressed) != 0 || size > maxPartialSize) {
 		return Message{}, fmt.Errorf("partial signature has %d bytes, expected %d or a multiple up to %d", size, bls.Compressed, maxPartialSize)
 	}
@@ -124,9 +124,9 @@ func (m Message) EncodeFrame() *wire.BeaconFrame {
 		frame.Payload = &wire.BeaconFrame_Request{Request: request}
 	case KindHighestRound:
 		frame.Payload = &wire.BeaconFrame_HighestRound{HighestRound: &wire.BeaconHighestRound{Below: m.Below}}
-	case KindRelayedPartial:
-		relayed := &wire.BeaconRelayedPartial{ShareIndex: uint32(m.Signer), Signature: m.Partial}
-		frame.Payload = &wire.BeaconFrame_RelayedPartial{RelayedPartial: relayed}
+	case KindProxiedPartial:
+		proxied := &wire.BeaconProxiedPartial{ShareIndex: uint32(m.Signer), Signature: m.Partial}
+		frame.Payload = &wire.BeaconFrame_ProxiedPartial{ProxiedPartial: proxied}
 	}
 	return frame
 }

@@ -22,7 +22,7 @@ type pendingRound struct {
 	partials      map[int]heldPartial
 	partialWeight committee.Weight
 	signing       signingState
-	relay         relayState
+	proxy         proxyState
 	// timers is nil unless the round is in epochState.current.
 	timers *currentTimers
 
@@ -177,7 +177,7 @@ func (t *roundTable) sweepRounds() {
 	for _, e := range t.epochs {
 		for _, p := range e.pending {
 			if t.now.Monotonic >= p.openedAt+t.load.scaleTimeout(slotTimeout) && !p.isRunning && !p.isQueued[priorityCurrent] &&
-				!e.isCurrent(p.Round) && !e.isBackfilling(p.Round) && !t.isFetching(p.Key) && !p.isRelayedGap() {
+				!e.isCurrent(p.Round) && !e.isBackfilling(p.Round) && !t.isFetching(p.Key) && !p.isProxiedGap() {
 				t.closeRound(p)
 			}
 		}
@@ -222,11 +222,11 @@ func (t *roundTable) observeProgress(p *pendingRound) {
 	if window := e.backfill.window; len(window) > 0 && window[len(window)-1] == p.Round {
 		e.backfill.cursor = p.Round
 	}
-	if p.relay.isOnLinks && len(p.partials) > 1 {
-		e.linkRelaysUntil = t.now.Monotonic + linkRelayDuration
+	if p.proxy.isOnLinks && len(p.partials) > 1 {
+		e.linkProxiesUntil = t.now.Monotonic + linkProxyDuration
 	}
-	if !p.relay.isOnLinks && (p.timers == nil || p.isBackfilled()) {
-		e.restartGapRelays(t.now.Monotonic)
+	if !p.proxy.isOnLinks && (p.timers == nil || p.isBackfilled()) {
+		e.restartGapProxies(t.now.Monotonic)
 	}
 	if !p.isRequested {
 		t.restartLaterTimers(p)

@@ -72,9 +72,9 @@ func (r *requester) advanceCurrentRounds(e *epochState) {
 func (r *requester) endAttempts(p *pendingRound) {
 	e, timers := p.epoch, p.timers
 	isBelowHighest := p.Round < e.Rounds.GetHighest()
-	// Relays over several hops need the members to request the same round, which backfill rarely does.
-	needsRelayAttempt := isBelowHighest && e.canCollect(p.Round) && !p.relay.isRequested
-	if timers.isBackfilled || timers.attemptCount <= firstProbeAttempt || needsRelayAttempt {
+	// Proxies over several hops need the members to request the same round, which backfill rarely does.
+	needsProxyAttempt := isBelowHighest && e.canCollect(p.Round) && !p.proxy.isRequested
+	if timers.isBackfilled || timers.attemptCount <= firstProbeAttempt || needsProxyAttempt {
 		return
 	}
 	// The round may have had a longer backoff as the highest one.
@@ -135,8 +135,8 @@ func (r *requester) attemptRequest(e *epochState, b *backoff, rounds []uint64, p
 		}
 	}
 	isProbe := b.attemptCount >= firstProbeAttempt
-	// For a current round the collectors have already failed. Other rounds are mostly produced without relays.
-	needsRelays := asksAllMembers && (purpose == purposeCurrent || isProbe || !r.peers.selectConnected(e).CanSign())
+	// For a current round the collectors have already failed. Other rounds are mostly produced without proxies.
+	needsProxies := asksAllMembers && (purpose == purposeCurrent || isProbe || !r.peers.selectConnected(e).CanSign())
 	switch {
 	case asksAllMembers && isProbe && e.isRetired():
 		r.dialMembers(e, len(e.Announcement.Members))
@@ -166,7 +166,7 @@ func (r *requester) attemptRequest(e *epochState, b *backoff, rounds []uint64, p
 		p.isRequested = true
 		p.isRequestRepeated = p.isRequestRepeated || b.attemptCount > 0
 		p.isUrgent = p.isUrgent || purpose != purposeBackfill
-		p.relay.isRequested = p.relay.isRequested || needsRelays
+		p.proxy.isRequested = p.proxy.isRequested || needsProxies
 		frameCount := r.sendRequest(p, slices.Clone(routes), countAskingMembers(b.attemptCount))
 		if isLoadLimited(purpose, b.attemptCount) {
 			r.load.recordFrames(purposePriorities[purpose], frameCount)
@@ -210,9 +210,9 @@ func (r *requester) dialMembers(e *epochState, count int) {
 	e.dials.addPeers(r.now.Monotonic, r.peers.drawMembers(e, r.peers.listMembers(e, false), count))
 }
 
-// sendRequest modifies routes, and returns the number of sent frames. It asks at most relayCount members for relays, because
+// sendRequest modifies routes, and returns the number of sent frames. It asks at most proxyCount members for proxies, because
 // each then asks all that this node names. They are the first in the round's order, so different askers select the same.
-func (r *requester) sendRequest(p *pendingRound, routes []Route, relayCount int) int {
+func (r *requester) sendRequest(p *pendingRound, routes []Route, proxyCount int) int {
 	// Candidates that arrived early are still unverified if the clock has stepped past their round.
 	r.rounds.queueJob(p)
 	// A further reply would not shorten the wait for the CPU.
@@ -225,14 +225,14 @@ func (r *requester) sendRequest(p *pendingRound, routes []Route, relayCount int)
 	r.outbox.counters.Requests += uint64(frameCount)
 	r.outbox.sendMessage(slices.DeleteFunc(slices.Clone(routes), func(route Route) bool { return route.IsMesh }), message)
 	routes = slices.DeleteFunc(routes, func(route Route) bool { return !route.IsMesh })
-	if !p.relay.isRequested {
-		relayCount = 0
+	if !p.proxy.isRequested {
+		proxyCount = 0
 	}
-	relays, others := splitByRank(p, routes, relayCount)
+	proxies, others := splitByRank(p, routes, proxyCount)
 	r.outbox.sendMessage(others, message)
-	if len(relays) > 0 {
+	if len(proxies) > 0 {
 		message.Unconnected = r.peers.findUnconnectedMembers(p.epoch)
-		r.outbox.sendMessage(relays, message)
+		r.outbox.sendMessage(proxies, message)
 	}
 	return frameCount
 }

@@ -89,7 +89,7 @@ func (s *signer) advanceCollectors(p *pendingRound) {
 	s.sendPartial(p, routes...)
 }
 
-// maySend is the one guard of this node's partial signatures, for those that it relays too.
+// maySend is the one guard of this node's partial signatures, for those that it proxies too.
 func (s *signer) maySend(p *pendingRound) bool {
 	e := p.epoch
 	e.updateReleaseMark(s.peers, *s.now)

@@ -109,7 +109,7 @@ func (m *Machine) computeStatus(e *epochState, now timing.Instant) Status {
 }
 
 func (t *peerTable) findNonSigners(e *epochState) (round uint64, nonSigners []chain.ValidatorID) {
-	index := slices.IndexFunc(e.current, func(p *pendingRound) bool { return p.relay.isRequested && e.isUnanswered(p.Round) })
+	index := slices.IndexFunc(e.current, func(p *pendingRound) bool { return p.proxy.isRequested && e.isUnanswered(p.Round) })
 	if index < 0 {
 		return 0, nil
 	}

@@ -216,9 +216,9 @@ func TestFurtherSharesAreRefundedOncePerRoundNearTheMark(t *testing.T) {
 	}
 }
 
-func TestHeaviestRelayedPartialFitsAGossipFrame(t *testing.T) {
+func TestHeaviestProxiedPartialFitsAGossipFrame(t *testing.T) {
 	const envelopeSize = 64
-	sent := Message{Key: Key{1 << 63, 1 << 63}, Kind: KindRelayedPartial, Signer: 2000, Partial: make([]byte, 1365*192)}
+	sent := Message{Key: Key{1 << 63, 1 << 63}, Kind: KindProxiedPartial, Signer: 2000, Partial: make([]byte, 1365*192)}
 	_, err := DecodeMessage(sent.EncodeFrame())
 	require.NoError(t, err)
 	if size := len(wire.Marshal(sent.EncodeFrame())) + envelopeSize; size > transport.MaxGossipFrameSize {

@@ -12,7 +12,7 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/wire"
 )
 
-// The costs of work that a peer can repeat. Admitting a message other than a round change costs only decodingCost,
+// The costs of work that a peer can repeat. Admitting a message other than a view change costs only decodingCost,
 // because the quotas per author bound it; so relaying the messages of malicious members costs an honest member almost nothing.
 const (
 	eventCost = 5 * time.Microsecond
@@ -26,9 +26,9 @@ const (
 	storageCost = 100 * time.Microsecond
 	// decodingCost covers decoding, hashing, sorting and looking up one received message, and collecting its garbage.
 	decodingCost = 10 * time.Microsecond
-	// distantRoundChangeCost is several times the work, so that a flood stays cheap on a slow or shared core. An honest
-	// member signs at most a few such messages per round.
-	distantRoundChangeCost = time.Millisecond
+	// distantViewChangeCost is several times the work, so that a flood stays cheap on a slow or shared core. An honest
+	// member signs at most a few such messages per view.
+	distantViewChangeCost = time.Millisecond
 	// A complaint costs complaintCheckCost, and commitmentCheckCost for each commitment of its dealing. Each further
 	// share of its author adds furtherShareCost per commitment.
 	complaintCheckCost  = time.Millisecond
@@ -40,7 +40,7 @@ const (
 const refusalsPerMember = 4
 
 // admission decides which messages enter the transcript and which are advertised. It bounds what one author can add:
-// one message per slot and maxViolations more, votes only for rounds that honest members have reached, one proof per
+// one message per slot and maxViolations more, votes only for views that honest members have reached, one proof per
 // dealing, and reveals only for agreed dealings.
 type admission struct {
 	*parameters
@@ -155,10 +155,10 @@ func (a *admission) receiveMessage(sender int, message *Message, signingBytes []
 		}
 	}
 	a.accept(message)
-	if message.Kind == KindRoundChange {
+	if message.Kind == KindViewChange {
 		// Its author can replace it any number of times.
-		if sender == message.Author && a.isDistantRoundChange(message) {
-			return distantRoundChangeCost, nil
+		if sender == message.Author && a.isDistantViewChange(message) {
+			return distantViewChangeCost, nil
 		}
 		return signatureCheckCost + storageCost, nil
 	}
@@ -215,7 +215,7 @@ func (a *admission) checkTicket(message *Message) error {
 		return nil
 	}
 	if _, ticket := a.splitProposal(message); ticket != nil {
-		return a.session.VerifyTicket(message.Author, int(message.Stage), int(message.Round), *ticket)
+		return a.session.VerifyTicket(message.Author, int(message.Stage), int(message.View), *ticket)
 	}
 	return nil
 }
@@ -231,20 +231,20 @@ func (a *admission) listRelayable(message *Message) []*Message {
 			return held
 		}
 	}
-	if a.isStoredValue(message) || a.isDistantRoundChange(message) {
+	if a.isStoredValue(message) || a.isDistantViewChange(message) {
 		return nil
 	}
 	return []*Message{message}
 }
 
-// isDistantRoundChange selects round changes far ahead of this member. Their author can sign any number of them, and a
+// isDistantViewChange selects view changes far ahead of this member. Their author can sign any number of them, and a
 // subscriber would charge its relay for each.
-func (a *admission) isDistantRoundChange(message *Message) bool {
-	if message.Kind != KindRoundChange {
+func (a *admission) isDistantViewChange(message *Message) bool {
+	if message.Kind != KindViewChange {
 		return false
 	}
 	state := a.selectStage(message.Stage).agreement
-	return message.Round > max(state.GetRound(), state.GetRequestedRound(a.self))+1
+	return message.View > max(state.GetView(), state.GetRequestedView(a.self))+1
 }
 
 func (a *admission) checkComplaint(complaint *Message) complaintVerdict {
@@ -272,7 +272,7 @@ func (a *admission) isNecessary(message *Message) bool {
 		if a.transcript.isVariant(message) {
 			return false
 		}
-		prevotes := a.transcript.byTopic[topic{KindPrevote, message.Stage, message.Round, message.Subject}]
+		prevotes := a.transcript.byTopic[topic{KindPrevote, message.Stage, message.View, message.Subject}]
 		if a.isLeaderless(message) && slices.ContainsFunc(prevotes, func(prevote *Message) bool { return !a.isBlocked(prevote.Author) }) {
 			// This may be the only copy of the value that its voter serves.
 			return true
@@ -297,8 +297,8 @@ func (a *admission) isSupported(statement topic) bool {
 }
 
 func (a *admission) hasSupportedValue(proposal *Message) bool {
-	return a.isSupported(topic{KindPrevote, proposal.Stage, proposal.Round, proposal.Subject}) ||
-		a.isSupported(topic{KindPrecommit, proposal.Stage, proposal.Round, proposal.Subject})
+	return a.isSupported(topic{KindPrevote, proposal.Stage, proposal.View, proposal.Subject}) ||
+		a.isSupported(topic{KindPrecommit, proposal.Stage, proposal.View, proposal.Subject})
 }
 
 func (a *admission) markRefused(sender int, message *Message, missingDealing chain.Hash) {
@@ -320,12 +320,12 @@ func (a *admission) isMissing(hash chain.Hash) bool {
 	return !isRefused || a.transcript.find(KindDealing, dealing) != nil || a.dealings.isCandidateEntry(hash, 0)
 }
 
-// lacksAuthor reports whether a sync should fetch an author's messages of a group and round, whose kind has one slot per author.
-func (a *admission) lacksAuthor(group messageGroup, round uint32, author int) bool {
-	if group.kind == KindRoundChange {
-		return round > a.selectStage(group.stage).agreement.GetRequestedRound(author)
+// lacksAuthor reports whether a sync should fetch an author's messages of a group and view, whose kind has one slot per author.
+func (a *admission) lacksAuthor(group messageGroup, view uint32, author int) bool {
+	if group.kind == KindViewChange {
+		return view > a.selectStage(group.stage).agreement.GetRequestedView(author)
 	}
-	return !a.transcript.hasStatement(group.kind, group.stage, round, author)
+	return !a.transcript.hasStatement(group.kind, group.stage, view, author)
 }
 
 // listAdvertised returns the entries of the inventory.
@@ -334,7 +334,7 @@ func (a *admission) listAdvertised(group messageGroup) []transcriptsync.Entry {
 	entries := make([]transcriptsync.Entry, 0, len(messages))
 	for _, message := range messages {
 		if a.isAdvertised(message) {
-			entry := transcriptsync.Entry{Hash: a.transcript.getKey(message), Round: message.Round, Author: message.Author, Listing: a.selectListing(message)}
+			entry := transcriptsync.Entry{Hash: a.transcript.getKey(message), View: message.View, Author: message.Author, Listing: a.selectListing(message)}
 			entries = append(entries, entry)
 		}
 	}

@@ -25,7 +25,7 @@ func TestInvalidMessageIsNamedAndStoresNothing(t *testing.T) {
 		"kind 11 is unknown":                {Kind: 11, Author: 2},
 		"has author 5":                      {Kind: KindAbort, Author: 5},
 		"invalid stage 3":                   {Kind: KindPrevote, Author: 2, Stage: 3},
-		"or round 7":                        {Kind: KindConfirmation, Author: 2, Round: 7},
+		"or view 7":                         {Kind: KindConfirmation, Author: 2, View: 7},
 		"has subject 01":                    {Kind: KindAbort, Author: 2, Subject: chain.Hash{1}},
 		"malformed body of 100000 bytes":    {Kind: KindDealing, Author: 2, Body: make([]byte, 100_000)},
 		"malformed body of 4 bytes":         {Kind: KindReport, Author: 2, Body: []byte{0, 2, 0, 2}},
@@ -141,7 +141,7 @@ func TestBatchRoundTrip(t *testing.T) {
 		messages := rapid.SliceOfN(rapid.Custom(func(t *rapid.T) *Message {
 			return &Message{
 				Kind: Kind(rapid.Uint32().Draw(t, "kind")), Author: rapid.IntRange(0, 1000).Draw(t, "author"),
-				Stage: Stage(rapid.Uint32().Draw(t, "stage")), Round: rapid.Uint32().Draw(t, "round"),
+				Stage: Stage(rapid.Uint32().Draw(t, "stage")), View: rapid.Uint32().Draw(t, "view"),
 				Subject: rapid.Make[chain.Hash]().Draw(t, "subject"), Body: rapid.SliceOfN(rapid.Byte(), 1, 300).Draw(t, "body"),
 				Signature: rapid.Make[chain.Signature]().Draw(t, "signature"),
 			}
@@ -161,7 +161,7 @@ func FuzzHandleFrame(fuzz *testing.F) {
 		}
 	}
 	fuzz.Add(wire.Marshal(seed.buildHeldPrevotesFrame(&wire.HeldPrevotes{Stage: 1, Value: seed.id[:], Authors: []byte{3}})))
-	sets := []*wire.AuthorSet{{Group: 2, Round: 1, Authors: []byte{6}}, {Group: 10, Authors: []byte{1}}}
+	sets := []*wire.AuthorSet{{Group: 2, View: 1, Authors: []byte{6}}, {Group: 10, Authors: []byte{1}}}
 	fuzz.Add(wire.Marshal(&wire.CeremonyFrame{Payload: &wire.CeremonyFrame_FetchRequest{FetchRequest: &wire.FetchRequest{AuthorSets: sets}}}))
 	fuzz.Add(wire.Marshal(&wire.CeremonyFrame{Payload: &wire.CeremonyFrame_Inventory{Inventory: &wire.Inventory{Id: 1, IsSummary: true, AuthorSets: sets}}}))
 	fuzz.Fuzz(func(t *testing.T, data []byte) {
@@ -277,16 +277,16 @@ func TestLateCertificateKeepsProgressOfArchivedEpoch(t *testing.T) {
 	}
 }
 
-func TestOnlyAuthorPaysForDistantRoundChange(t *testing.T) {
+func TestOnlyAuthorPaysForDistantViewChange(t *testing.T) {
 	for _, test := range []struct {
 		sender    int
-		round     uint32
+		view      uint32
 		isCharged bool
 	}{{2, 1, false}, {2, 100, true}, {3, 100, false}} {
 		f := newFixture(t)
-		frame := f.buildBatchFrame(f.signAs(2, Message{Kind: KindRoundChange, Stage: StageDealings, Round: test.round}))
-		if cost := f.deliverFrame(test.sender, frame).Cost; (cost >= distantRoundChangeCost) != test.isCharged {
-			t.Errorf("%+v: cost is %v, and distantRoundChangeCost is %v", test, cost, distantRoundChangeCost)
+		frame := f.buildBatchFrame(f.signAs(2, Message{Kind: KindViewChange, Stage: StageDealings, View: test.view}))
+		if cost := f.deliverFrame(test.sender, frame).Cost; (cost >= distantViewChangeCost) != test.isCharged {
+			t.Errorf("%+v: cost is %v, and distantViewChangeCost is %v", test, cost, distantViewChangeCost)
 		}
 	}
 }

@@ -14,7 +14,7 @@ import (
 // with the dealing: none of those can have relied on f+1 earlier prevotes. So a member on a thin link votes with its parts.
 //
 // It need not even wait for those, once it knows that the value omits no dealer which it awaits. A value lists only hashes, so
-// each prevote of round 0 comes with a bitmap of its dealers. The bitmap is true if f+1 members have sent it.
+// each prevote of view 0 comes with a bitmap of its dealers. The bitmap is true if f+1 members have sent it.
 type availability struct {
 	*parameters
 	bodies *dissemination.Exchange

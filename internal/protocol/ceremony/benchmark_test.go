@@ -38,13 +38,13 @@ func runCeremony(b *testing.B, f *fixture) {
 			deliver(author, message)
 		}
 	}
-	decide := func(round *stageState) chain.Hash {
-		value := round.buildValue()
-		if proposer := round.agreement.GetProposer(); proposer != 0 {
-			deliver(proposer, Message{Kind: KindProposal, Stage: round.stage, Subject: value, Body: round.values.getBody(value)})
+	decide := func(view *stageState) chain.Hash {
+		value := view.buildValue()
+		if proposer := view.agreement.GetProposer(); proposer != 0 {
+			deliver(proposer, Message{Kind: KindProposal, Stage: view.stage, Subject: value, Body: view.values.getBody(value)})
 		}
-		deliverFromAll(Message{Kind: KindPrevote, Stage: round.stage, Subject: value})
-		deliverFromAll(Message{Kind: KindPrecommit, Stage: round.stage, Subject: value})
+		deliverFromAll(Message{Kind: KindPrevote, Stage: view.stage, Subject: value})
+		deliverFromAll(Message{Kind: KindPrecommit, Stage: view.stage, Subject: value})
 		return value
 	}
 	deliverFromAll(Message{Kind: KindDealing, Body: own.Body})

@@ -9,31 +9,31 @@ import (
 )
 
 const (
-	// hopsPerRoundChange covers the requests of f+1 members, and those of the members that join them.
-	hopsPerRoundChange = 2
-	// hopsOutsideRounds covers the dealings, complaints, reports, reveals and confirmations, and in each stage the prevotes
-	// that start the timeout of round 0.
-	hopsOutsideRounds = 7
+	// hopsPerViewChange covers the requests of f+1 members, and those of the members that join them.
+	hopsPerViewChange = 2
+	// hopsOutsideViews covers the dealings, complaints, reports, reveals and confirmations, and in each stage the prevotes
+	// that start the timeout of view 0.
+	hopsOutsideViews = 7
 	// substitutionStepCount is the number of timeouts before every member may deal.
 	substitutionStepCount = 3
 )
 
 // ComputeDelayBound returns how much later than without them, apart from m burns, faulty members can make a ceremony of
-// version 2 or 3 succeed if each agreement decides by lastRound. m is agreement.CountMaxFaulty, which is f if every weight is 1.
-// Each agreement decides by round 2m+1. For a lastRound up to m, it decides later with a probability of at most 3^(1-lastRound).
+// version 2 or 3 succeed if each agreement decides by lastView. m is agreement.CountMaxFaulty, which is f if every weight is 1.
+// Each agreement decides by view 2m+1. For a lastView up to m, it decides later with a probability of at most 3^(1-lastView).
 // roundTrip and commitTime bound those of the honest members.
-func ComputeDelayBound(announcement *chain.Announcement, network *chain.Network, roundTrip, commitTime time.Duration, lastRound int) time.Duration {
+func ComputeDelayBound(announcement *chain.Announcement, network *chain.Network, roundTrip, commitTime time.Duration, lastView int) time.Duration {
 	members := committee.FromAnnouncement(announcement)
-	rounds := agreement.Config{Committee: members, MaxFaultyCount: agreement.CountMaxFaulty(members), HasLottery: true}
+	views := agreement.Config{Committee: members, MaxFaultyCount: agreement.CountMaxFaulty(members), HasLottery: true}
 	hopTime := computeNetworkHopTime(len(announcement.Members), roundTrip) + commitsPerLotteryHop*commitTime
-	bound := network.DealingWindow + network.ComplaintWindow + hopsOutsideRounds*hopTime
+	bound := network.DealingWindow + network.ComplaintWindow + hopsOutsideViews*hopTime
 	if announcement.Dealers == chain.DealersThreshold {
 		// The window opens only when the substitutes have dealt.
 		bound += network.DealingWindow + substitutionStepCount*(hopTime+failureTimeout) + hopTime
 	}
-	for round := range uint32(lastRound + 1) {
+	for view := range uint32(lastView + 1) {
 		const stageCount, voteCount = 2, 2
-		bound += stageCount * (rounds.ComputeRoundTimeout(round, voteCount, hopTime) + hopsPerRoundChange*hopTime)
+		bound += stageCount * (views.ComputeViewTimeout(view, voteCount, hopTime) + hopsPerViewChange*hopTime)
 	}
 	return bound
 }

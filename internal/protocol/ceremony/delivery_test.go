@@ -12,25 +12,25 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/wire"
 )
 
-// selectNextRound returns the next round that has another member as its proposer.
-func (f *fixture) selectNextRound() (round uint32, proposer int) {
-	round = f.dealings.agreement.GetRound() + 1
+// selectNextView returns the next view that has another member as its proposer.
+func (f *fixture) selectNextView() (view uint32, proposer int) {
+	view = f.dealings.agreement.GetView() + 1
 	order := ProposerOrder(f.id, StageDealings, f.memberCount)
-	if order[int(round)%f.memberCount] == f.self {
-		round++
+	if order[int(view)%f.memberCount] == f.self {
+		view++
 	}
-	return round, order[int(round)%f.memberCount]
+	return view, order[int(view)%f.memberCount]
 }
 
-// proposeInNextRound enters the round of selectNextRound, and delivers a proposal of items.
-func (f *fixture) proposeInNextRound(items []chain.Hash) *Message {
-	round, proposer := f.selectNextRound()
+// proposeInNextView enters the view of selectNextView, and delivers a proposal of items.
+func (f *fixture) proposeInNextView(items []chain.Hash) *Message {
+	view, proposer := f.selectNextView()
 	for member := 2; member <= 4; member++ {
-		f.deliverMessages(f.signAs(member, Message{Kind: KindRoundChange, Stage: StageDealings, Round: round}))
+		f.deliverMessages(f.signAs(member, Message{Kind: KindViewChange, Stage: StageDealings, View: view}))
 	}
 	body := transcriptsync.JoinHashes(items)
 	proposal := f.signAs(proposer,
-		Message{Kind: KindProposal, Stage: StageDealings, Round: round, Subject: sha256.Sum256(body), Body: body})
+		Message{Kind: KindProposal, Stage: StageDealings, View: view, Subject: sha256.Sum256(body), Body: body})
 	f.deliverMessages(proposal)
 	return proposal
 }
@@ -41,18 +41,18 @@ func hasFetchRequest(output Output, member int, hash chain.Hash) bool {
 	})
 }
 
-// A request's timeout is as long as a round, so a peer that advertises an item and withholds it must not delay the vote.
+// A request's timeout is as long as a view, so a peer that advertises an item and withholds it must not delay the vote.
 func TestProposedItemIsFetchedFromProposerWhileAnotherPeerWithholdsIt(t *testing.T) {
 	f := newFixture(t)
 	delivered, withheld := f.signAs(2, Message{Kind: KindDealing}), f.signAs(3, Message{Kind: KindDealing})
 	f.deliverMessages(delivered)
-	_, proposer := f.selectNextRound()
+	_, proposer := f.selectNextView()
 	f.finishSync(proposer)
 	withholder := 2 + (proposer-1)%3
 	if !hasFetchRequest(f.deliverInventory(withholder, withheld.Hash[:]), withholder, withheld.Hash) {
 		t.Fatalf("no fetch from member %d, which advertised the dealing", withholder)
 	}
-	f.proposeInNextRound([]chain.Hash{chain.Hash(f.outcome.summary.DealingHash), delivered.Hash, withheld.Hash})
+	f.proposeInNextView([]chain.Hash{chain.Hash(f.outcome.summary.DealingHash), delivered.Hash, withheld.Hash})
 	if !hasFetchRequest(f.runUntil(testStart.Add(f.peers.getHopTime())), proposer, withheld.Hash) {
 		t.Errorf("no fetch from proposer %d while member %d withholds the dealing", proposer, withholder)
 	}
@@ -60,17 +60,17 @@ func TestProposedItemIsFetchedFromProposerWhileAnotherPeerWithholdsIt(t *testing
 
 func TestInventoryRebuildIsChargedOnlyForChangedGroup(t *testing.T) {
 	f := newFixture(t)
-	const roundCount = 320
+	const viewCount = 320
 	for member := 2; member <= 4; member++ {
-		f.deliverMessages(f.signAs(member, Message{Kind: KindRoundChange, Stage: StageDealings, Round: roundCount}))
+		f.deliverMessages(f.signAs(member, Message{Kind: KindViewChange, Stage: StageDealings, View: viewCount}))
 	}
-	for round := range uint32(roundCount) {
-		f.deliverMessages(f.signAs(2, Message{Kind: KindPrevote, Stage: StageDealings, Round: round}))
+	for view := range uint32(viewCount) {
+		f.deliverMessages(f.signAs(2, Message{Kind: KindPrevote, Stage: StageDealings, View: view}))
 	}
 	payload := &wire.CeremonyFrame_InventoryRequest{InventoryRequest: &wire.InventoryRequest{GroupDigests: []byte{0}}}
-	request, rebuildCost := &wire.CeremonyFrame{CeremonyId: f.id[:], Payload: payload}, roundCount*hashCost
+	request, rebuildCost := &wire.CeremonyFrame{CeremonyId: f.id[:], Payload: payload}, viewCount*hashCost
 	if cost := f.deliverFrame(2, request).Cost; cost < rebuildCost {
-		t.Errorf("cost of sorting %d hashes is %v, expected at least %v", roundCount, cost, rebuildCost)
+		t.Errorf("cost of sorting %d hashes is %v, expected at least %v", viewCount, cost, rebuildCost)
 	}
 	f.deliverMessages(f.signAs(2, Message{Kind: KindAbort}))
 	if cost := f.deliverFrame(2, request).Cost; cost >= rebuildCost {
@@ -132,14 +132,14 @@ func TestLockedMemberSyncsWithProposerOfAnotherValue(t *testing.T) {
 		f.deliverMessages(dealing)
 		hashes = append(hashes, dealing.Hash)
 	}
-	locked := f.proposeInNextRound(hashes)
+	locked := f.proposeInNextView(hashes)
 	for member := 2; member <= 3; member++ {
-		f.deliverMessages(f.signAs(member, Message{Kind: KindPrevote, Stage: StageDealings, Round: locked.Round, Subject: locked.Subject}))
+		f.deliverMessages(f.signAs(member, Message{Kind: KindPrevote, Stage: StageDealings, View: locked.View, Subject: locked.Subject}))
 	}
 	if f.dealings.agreement.IsBlocked(f.clock.Monotonic) {
 		t.Error("the member is blocked after its precommit")
 	}
-	other := f.proposeInNextRound(hashes[1:])
+	other := f.proposeInNextView(hashes[1:])
 	// Without periodic syncs, only the proposal causes a request.
 	f.sync = f.newSyncer()
 	f.sync.SetConnection(other.Author, true)

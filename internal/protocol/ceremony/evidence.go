@@ -109,7 +109,7 @@ func (c *parameters) exportMessages(messages []*Message) []api.SignedMessage {
 	for index, message := range messages {
 		exported[index] = api.SignedMessage{
 			Kind: message.Kind.String(), Author: c.getMemberID(message.Author), Stage: uint32(message.Stage),
-			Round: message.Round, Subject: message.Subject, Body: slices.Clone(c.exportBody(message)),
+			Round: message.View, Subject: message.Subject, Body: slices.Clone(c.exportBody(message)),
 			Signature: message.Signature, Hash: message.Hash,
 		}
 	}

@@ -7,7 +7,7 @@ import (
 )
 
 // roundTripMeter measures how long the members take to answer, so that a committee on overloaded machines or slow links
-// does not fail f+1 rounds before its hop time doubles.
+// does not fail f+1 views before its hop time doubles.
 type roundTripMeter struct {
 	// replies holds the members that have answered since startedAt. It is nil between samples.
 	replies   *committee.Set

@@ -26,7 +26,7 @@ const (
 	KindComplaint    = chain.KindComplaint
 	KindReveal       = chain.KindReveal
 	KindReport       = chain.KindReport
-	KindRoundChange  = chain.KindRoundChange
+	KindViewChange   = chain.KindRoundChange
 	KindPrevote      = chain.KindPrevote
 	KindPrecommit    = chain.KindPrecommit
 	KindProposal     = chain.KindProposal
@@ -63,7 +63,7 @@ const accusationSize = 2
 
 var kindsByStep = [...]Kind{
 	agreement.StepProposal: KindProposal, agreement.StepPrevote: KindPrevote,
-	agreement.StepPrecommit: KindPrecommit, agreement.StepRoundChange: KindRoundChange,
+	agreement.StepPrecommit: KindPrecommit, agreement.StepViewChange: KindViewChange,
 }
 
 // Message is one signed statement of a member. It is immutable once it is signed or admitted, except that a dealing can become whole.
@@ -71,7 +71,7 @@ type Message struct {
 	Kind      Kind
 	Author    int
 	Stage     Stage
-	Round     uint32
+	View      uint32
 	Subject   chain.Hash
 	Body      []byte
 	Form      BodyForm
@@ -93,7 +93,7 @@ func (m *Message) SigningBytes(ceremonyID chain.Hash, author chain.ValidatorID) 
 		protocolVersion = chain.ProtocolVersion3
 	}
 	return chain.SignedMessage{
-		Kind: m.Kind, Author: author, Stage: uint32(m.Stage), Round: m.Round, Subject: m.Subject, Body: m.Body,
+		Kind: m.Kind, Author: author, Stage: uint32(m.Stage), Round: m.View, Subject: m.Subject, Body: m.Body,
 	}.EncodeForSigning(protocolVersion, ceremonyID)
 }
 
@@ -108,7 +108,7 @@ func (m *Message) Sign(ceremonyID chain.Hash, key Key) {
 func (m *Message) toStatement() (agreement.Statement, bool) {
 	for step, kind := range kindsByStep {
 		if kind == m.Kind {
-			ballot := agreement.Ballot{Round: m.Round, Value: m.Subject}
+			ballot := agreement.Ballot{View: m.View, Value: m.Subject}
 			return agreement.Statement{Step: agreement.Step(step), Author: m.Author, Ballot: ballot}, true
 		}
 	}
@@ -117,7 +117,7 @@ func (m *Message) toStatement() (agreement.Statement, bool) {
 
 func (m *Message) toWire() *wire.SignedMessage {
 	encoded := &wire.SignedMessage{
-		Kind: uint32(m.Kind), Author: uint32(m.Author), Stage: uint32(m.Stage), Round: m.Round,
+		Kind: uint32(m.Kind), Author: uint32(m.Author), Stage: uint32(m.Stage), View: m.View,
 		Body: m.Body, BodyForm: uint32(m.Form), Signature: m.Signature[:],
 	}
 	if m.Subject != (chain.Hash{}) {
@@ -129,7 +129,7 @@ func (m *Message) toWire() *wire.SignedMessage {
 func decodeMessage(encoded *wire.SignedMessage) (*Message, error) {
 	message := &Message{
 		Kind: Kind(encoded.GetKind()), Author: int(encoded.GetAuthor()), Stage: Stage(encoded.GetStage()),
-		Round: encoded.GetRound(), Body: encoded.GetBody(), Form: BodyForm(encoded.GetBodyForm()),
+		View: encoded.GetView(), Body: encoded.GetBody(), Form: BodyForm(encoded.GetBodyForm()),
 	}
 	if size := len(encoded.GetSubject()); size != 0 && size != hashSize {
 		return nil, fmt.Errorf("message subject has %d bytes, expected 0 or %d", size, hashSize)

@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// maxRound keeps round arithmetic far from overflow. No ceremony lasts long enough to reach it.
-	maxRound = 1 << 24
+	// maxView keeps view arithmetic far from overflow. No ceremony lasts long enough to reach it.
+	maxView = 1 << 24
 	// dealingSizeSlack lets a dealing with a few extra commitments be proven faulty, before version 3. A larger one is dropped.
 	dealingSizeSlack = 1024
 	// minBurnsPerWorker is the number of consecutive burns with which screening puts a complaint well ahead of the reports.
@@ -159,14 +159,14 @@ func (p *parameters) validateFormat(message *Message) error {
 	}
 	_, isStatement := message.toStatement()
 	hasStage := message.Stage == StageDealings || message.Stage == StageReports
-	if (isStatement && (!hasStage || message.Round > maxRound)) || (!isStatement && (message.Stage != 0 || message.Round != 0)) {
-		return fmt.Errorf("%s of member %d has invalid stage %d or round %d", message.Kind, message.Author, message.Stage, message.Round)
+	if (isStatement && (!hasStage || message.View > maxView)) || (!isStatement && (message.Stage != 0 || message.View != 0)) {
+		return fmt.Errorf("%s of member %d has invalid stage %d or view %d", message.Kind, message.Author, message.Stage, message.View)
 	}
 	isSignedByDigest := message.Kind == KindDealing && p.hasDealingDigests()
 	if isSignedByDigest && message.Subject == (chain.Hash{}) {
 		return fmt.Errorf("dealing of member %d has no subject, expected its digest", message.Author)
 	}
-	takesSubject := (message.Kind != KindDealing || isSignedByDigest) && message.Kind != KindRoundChange && message.Kind != KindAbort
+	takesSubject := (message.Kind != KindDealing || isSignedByDigest) && message.Kind != KindViewChange && message.Kind != KindAbort
 	if !takesSubject && message.Subject != (chain.Hash{}) {
 		return fmt.Errorf("%s of member %d has subject %s, expected none", message.Kind, message.Author, message.Subject)
 	}
@@ -202,7 +202,7 @@ func (p *parameters) describeAgreement() agreement.Config {
 	config := agreement.Config{Self: p.self, Committee: p.committee, MaxFaultyCount: p.maxFaultyCount, HasLottery: !p.isVersion1()}
 	if p.announcement.ProtocolVersion >= chain.ProtocolVersion3 {
 		// A proposal has 32 bytes per dealing, which a member on a thin link cannot send to all in time.
-		config.LastLeaderlessRound = 1
+		config.LastLeaderlessView = 1
 	}
 	return config
 }
@@ -228,19 +228,19 @@ func (p *parameters) computeDealingSubject(dealer int, body []byte) chain.Hash {
 	return chain.Hash(digest)
 }
 
-// isLeaderless reports whether a proposal or vote belongs to a leaderless round.
+// isLeaderless reports whether a proposal or vote belongs to a leaderless view.
 func (p *parameters) isLeaderless(statement *Message) bool {
-	return p.describeAgreement().ClassifyRound(statement.Round) == agreement.LeaderlessRound
+	return p.describeAgreement().ClassifyView(statement.View) == agreement.LeaderlessView
 }
 
-// isStoredValue selects the proposals of a leaderless round, which are sent only to members that fetch them.
+// isStoredValue selects the proposals of a leaderless view, which are sent only to members that fetch them.
 func (p *parameters) isStoredValue(message *Message) bool {
 	return message.Kind == KindProposal && p.isLeaderless(message)
 }
 
-// splitProposal returns the hashes of a well-formed proposal's entries, and in a lottery round the ticket that follows them.
+// splitProposal returns the hashes of a well-formed proposal's entries, and in a lottery view the ticket that follows them.
 func (p *parameters) splitProposal(proposal *Message) ([]byte, *dkg.Ticket) {
-	if p.describeAgreement().ClassifyRound(proposal.Round) != agreement.LotteryRound {
+	if p.describeAgreement().ClassifyView(proposal.View) != agreement.LotteryView {
 		return proposal.Body, nil
 	}
 	size := len(proposal.Body) - dkg.TicketSize
@@ -248,7 +248,7 @@ func (p *parameters) splitProposal(proposal *Message) ([]byte, *dkg.Ticket) {
 }
 
 func (p *parameters) isValidProposalBody(proposal *Message) bool {
-	if p.describeAgreement().ClassifyRound(proposal.Round) == agreement.LotteryRound && len(proposal.Body) < dkg.TicketSize {
+	if p.describeAgreement().ClassifyView(proposal.View) == agreement.LotteryView && len(proposal.Body) < dkg.TicketSize {
 		return false
 	}
 	// The entries' weight is known only once they have arrived.

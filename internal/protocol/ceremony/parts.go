@@ -69,7 +69,7 @@ func parsePart(session *dkg.Session, dealing *Message, recipient int) (*dkg.Part
 
 // exportBody returns a held message's body in a form that others can verify: a part becomes the abridged dealing.
 func (p *parameters) exportBody(message *Message) []byte {
-	if p.isWhole(message) || message.isReleased() {
+	if p.isWhole(message) || message.isEvicted() {
 		return message.Body
 	}
 	part, err := parsePart(p.session, message, p.self)

@@ -259,7 +259,7 @@ func (t *peerTable) wasCheckedAfter(member int, since time.Duration) bool {
 	return t.states[member].checkedAt > max(0, since)
 }
 
-// measureRoundTrip runs after a failed round. It checks all members, so all silent proposers are found together.
+// measureRoundTrip runs after a failed view. It checks all members, so all silent proposers are found together.
 func (t *peerTable) measureRoundTrip() {
 	t.roundTrip.startSample(t.clock.Monotonic, t.committee)
 	t.checkLiveness(func(int) bool { return true })

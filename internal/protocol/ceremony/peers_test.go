@@ -89,13 +89,13 @@ func TestMemberAsksRelaysOnlyWhileLinkIsMissing(t *testing.T) {
 func TestRelayForwardsEachRequestedMessageOnce(t *testing.T) {
 	f := newFixtureOfSize(t, 7)
 	f.deliverFrame(4, f.buildRelayFrame([]byte{0b10}))
-	roundChange := Message{Kind: KindRoundChange, Stage: StageDealings, Round: 1}
+	viewChange := Message{Kind: KindViewChange, Stage: StageDealings, View: 1}
 	for index, test := range []struct {
 		message       *Message
 		expectedCount int
 	}{
-		{f.signAs(2, roundChange), 1}, {f.signAs(2, roundChange), 0}, {f.signAs(3, roundChange), 0},
-		{f.signAs(2, Message{Kind: KindRoundChange, Stage: StageDealings, Round: 2}), 0},
+		{f.signAs(2, viewChange), 1}, {f.signAs(2, viewChange), 0}, {f.signAs(3, viewChange), 0},
+		{f.signAs(2, Message{Kind: KindViewChange, Stage: StageDealings, View: 2}), 0},
 	} {
 		if count := len(f.listSentMessages(f.deliverMessages(test.message), 4)); count != test.expectedCount {
 			t.Errorf("message %d was forwarded %d times, expected %d", index, count, test.expectedCount)

@@ -12,11 +12,11 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/protocol/transcriptsync"
 )
 
-// meanProposerCount is the expected number of winning ranks in a lottery round, which has one rank per unit of weight. With
-// f of the weight faulty, fewer than one round in 2,000 has no honest winner.
+// meanProposerCount is the expected number of winning ranks in a lottery view, which has one rank per unit of weight. With
+// f of the weight faulty, fewer than one view in 2,000 has no honest winner.
 const meanProposerCount = 12
 
-// ProposerOrder returns the positions in the order in which they propose in the scheduled rounds of a stage.
+// ProposerOrder returns the positions in the order in which they propose in the scheduled views of a stage.
 func ProposerOrder(ceremonyID chain.Hash, stage Stage, memberCount int) []int {
 	order := make([]int, memberCount)
 	ranks := make([]chain.Hash, memberCount+1)
@@ -29,7 +29,7 @@ func ProposerOrder(ceremonyID chain.Hash, stage Stage, memberCount int) []int {
 	return order
 }
 
-// isWinningTicket reports whether a ticket lets its holder propose in a lottery round.
+// isWinningTicket reports whether a ticket lets its holder propose in a lottery view.
 func (p *parameters) isWinningTicket(ticket dkg.Ticket, holder int) bool {
 	return p.rankTicket(ticket, holder)/meanProposerCount <= math.MaxUint64/uint64(p.committee.GetTotalWeight())
 }
@@ -54,12 +54,12 @@ func newLottery(parameters *parameters, key Key) *lottery {
 	return l
 }
 
-// drawTicket returns nil unless the round has a lottery and this member's ticket wins.
-func (l *lottery) drawTicket(stage Stage, round uint32) []byte {
-	if l.secret == nil || l.describeAgreement().ClassifyRound(round) != agreement.LotteryRound {
+// drawTicket returns nil unless the view has a lottery and this member's ticket wins.
+func (l *lottery) drawTicket(stage Stage, view uint32) []byte {
+	if l.secret == nil || l.describeAgreement().ClassifyView(view) != agreement.LotteryView {
 		return nil
 	}
-	ticket := l.session.DrawTicket(l.self, int(stage), int(round), l.secret)
+	ticket := l.session.DrawTicket(l.self, int(stage), int(view), l.secret)
 	if !l.isWinningTicket(ticket, l.self) {
 		return nil
 	}

@@ -35,7 +35,7 @@ type publisher struct {
 // its slot. It reports whether it did. A dealing leaves through package dissemination instead.
 func (p *publisher) sign(unsigned Message) bool {
 	unsigned.Author = p.self
-	isReplacement := unsigned.Kind == KindRoundChange
+	isReplacement := unsigned.Kind == KindViewChange
 	if (!isReplacement && len(p.transcript.bySlot[unsigned.getSlot()]) > 0) || !p.guard.canSign(unsigned.Kind) {
 		return false
 	}

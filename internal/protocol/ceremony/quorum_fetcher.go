@@ -61,10 +61,10 @@ func (f *quorumFetcher) sendRequests(syncer *transcriptsync.Syncer) {
 		signed := quorum.topic
 		if source := f.findSource(signed, quorum.attemptCount); source != 0 {
 			lacking := f.selectMembers(func(author int) bool {
-				return author != f.self && !f.transcript.hasStatement(signed.kind, signed.stage, signed.round, author)
+				return author != f.self && !f.transcript.hasStatement(signed.kind, signed.stage, signed.view, author)
 			})
 			group := slices.Index(syncGroups[:], messageGroup{signed.kind, signed.stage})
-			syncer.FetchAuthorsFrom(source, transcriptsync.Subgroup{Group: group, Round: signed.round}, lacking)
+			syncer.FetchAuthorsFrom(source, transcriptsync.Subgroup{Group: group, View: signed.view}, lacking)
 		}
 		quorum.attemptCount++
 		quorum.dueAt = f.computeDueTime(quorum.attemptCount)

@@ -14,19 +14,19 @@ import (
 const decisionFanout = 12
 
 // quorumForwarder passes on the quorums that this member has acted on. Malicious members can complete a quorum at one
-// member alone, and the others would lose rounds until a sync found it.
+// member alone, and the others would lose views until a sync found it.
 //
-// Hundreds of members can be locked on a quorum that the others have just missed. So a member that leaves a round says which
+// Hundreds of members can be locked on a quorum that the others have just missed. So a member that leaves a view says which
 // prevotes it holds, and gets only those that complete the quorum.
 type quorumForwarder struct {
 	// justification is the ballot whose prevotes the members in justified hold, or were sent.
 	justification agreement.Ballot
 	justified     *committee.Set
-	// leavers holds the members that have left a round since the last call of forwardJustification.
+	// leavers holds the members that have left a view since the last call of forwardJustification.
 	leavers []int
 	// heldPrevotes holds the last statement of each member.
 	heldPrevotes map[int]heldPrevotes
-	// ownRequest is the last round for which this member has asked.
+	// ownRequest is the last view for which this member has asked.
 	ownRequest uint32
 	// isInformed marks the members that were sent the decision, by their index in the uniform peer order.
 	isInformed [decisionFanout]bool
@@ -47,7 +47,7 @@ func (c *Ceremony) handleHeldPrevotes(sender int, held *wire.HeldPrevotes) error
 	if f.heldPrevotes == nil {
 		f.heldPrevotes = map[int]heldPrevotes{}
 	}
-	ballot := agreement.Ballot{Round: held.GetRound(), Value: chain.Hash(held.GetValue())}
+	ballot := agreement.Ballot{View: held.GetView(), Value: chain.Hash(held.GetValue())}
 	f.heldPrevotes[sender] = heldPrevotes{ballot, c.parameters.committee.DecodeSet(held.GetAuthors())}
 	f.addLeaver(sender)
 	return nil
@@ -59,16 +59,16 @@ func (f *quorumForwarder) addLeaver(member int) {
 	}
 }
 
-// reportPrevotes runs before this member's round change is sent. It names the value of the ending round that may have a quorum.
+// reportPrevotes runs before this member's view change is sent. It names the value of the ending view that may have a quorum.
 func (f *quorumForwarder) reportPrevotes(s *stageState, outbox *outbox) {
-	requested := s.agreement.GetRequestedRound(s.self)
+	requested := s.agreement.GetRequestedView(s.self)
 	if requested == f.ownRequest {
 		return
 	}
 	f.ownRequest = requested
-	best := topic{kind: KindPrevote, stage: s.stage, round: min(s.agreement.GetRound(), requested-1)}
+	best := topic{kind: KindPrevote, stage: s.stage, view: min(s.agreement.GetView(), requested-1)}
 	for _, value := range s.agreement.ListSupportedValues() {
-		if candidate := (topic{KindPrevote, s.stage, best.round, value}); s.transcript.voteWeights[candidate] > s.transcript.voteWeights[best] {
+		if candidate := (topic{KindPrevote, s.stage, best.view, value}); s.transcript.voteWeights[candidate] > s.transcript.voteWeights[best] {
 			best = candidate
 		}
 	}
@@ -79,12 +79,12 @@ func (f *quorumForwarder) reportPrevotes(s *stageState, outbox *outbox) {
 	for _, prevote := range s.transcript.byTopic[best] {
 		authors.Add(prevote.Author)
 	}
-	held := &wire.HeldPrevotes{Stage: uint32(s.stage), Round: best.round, Value: best.subject[:], Authors: authors.Encode()}
+	held := &wire.HeldPrevotes{Stage: uint32(s.stage), View: best.view, Value: best.subject[:], Authors: authors.Encode()}
 	frame := &wire.CeremonyFrame{Payload: &wire.CeremonyFrame_HeldPrevotes{HeldPrevotes: held}}
 	outbox.send(Envelope{Recipients: s.peers.listConnected(), Frame: frame, IsImmediate: true})
 }
 
-// forwardJustification completes a prevote quorum of an earlier round, once, at each member that leaves that round without
+// forwardJustification completes a prevote quorum of an earlier view, once, at each member that leaves that view without
 // it. The next proposer then proposes a value that this member can vote for, and the voters accept this member's proposal.
 func (f *quorumForwarder) forwardJustification(s *stageState, outbox *outbox) {
 	f.reportPrevotes(s, outbox)
@@ -97,15 +97,15 @@ func (f *quorumForwarder) forwardJustification(s *stageState, outbox *outbox) {
 		f.justified = s.committee.NewSet()
 		f.leavers = s.peers.listConnected()
 	}
-	prevotes := s.transcript.byTopic[topic{KindPrevote, s.stage, ballot.Round, ballot.Value}]
+	prevotes := s.transcript.byTopic[topic{KindPrevote, s.stage, ballot.View, ballot.Value}]
 	var uninformed []int
 	for _, member := range f.leavers {
 		switch held := f.heldPrevotes[member]; {
-		case !s.peers.isConnected(member) || s.transcript.hasStatement(KindPrecommit, s.stage, ballot.Round, member):
+		case !s.peers.isConnected(member) || s.transcript.hasStatement(KindPrecommit, s.stage, ballot.View, member):
 		case held.authors != nil && held.ballot == ballot:
 			f.justified.Add(member)
 			outbox.forwardMessages([]int{member}, s.self, held.completeQuorum(prevotes))
-		case s.agreement.GetRequestedRound(member) > ballot.Round:
+		case s.agreement.GetRequestedView(member) > ballot.View:
 			f.justified.Add(member)
 			uninformed = append(uninformed, member)
 		}
@@ -126,7 +126,7 @@ func (h heldPrevotes) completeQuorum(prevotes []*Message) (added []*Message) {
 	return added
 }
 
-// forwardDecision sends the precommit quorum, once, to some members that ask for a later round, in which this one would
+// forwardDecision sends the precommit quorum, once, to some members that ask for a later view, in which this one would
 // not vote.
 func (f *quorumForwarder) forwardDecision(s *stageState, outbox *outbox) {
 	ballot, isDecided := s.agreement.GetDecision()
@@ -134,9 +134,9 @@ func (f *quorumForwarder) forwardDecision(s *stageState, outbox *outbox) {
 		return
 	}
 	for index, member := range s.peers.uniformOrder[:min(decisionFanout, s.memberCount)] {
-		if !f.isInformed[index] && s.agreement.GetRequestedRound(member) > ballot.Round && s.peers.isConnected(member) {
+		if !f.isInformed[index] && s.agreement.GetRequestedView(member) > ballot.View && s.peers.isConnected(member) {
 			f.isInformed[index] = true
-			outbox.forwardMessages([]int{member}, s.self, s.transcript.byTopic[topic{KindPrecommit, s.stage, ballot.Round, ballot.Value}])
+			outbox.forwardMessages([]int{member}, s.self, s.transcript.byTopic[topic{KindPrecommit, s.stage, ballot.View, ballot.Value}])
 		}
 	}
 }

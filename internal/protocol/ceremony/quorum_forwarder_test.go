@@ -12,7 +12,7 @@ func (f *fixture) buildHeldPrevotesFrame(held *wire.HeldPrevotes) *wire.Ceremony
 	return &wire.CeremonyFrame{CeremonyId: f.id[:], Payload: &wire.CeremonyFrame_HeldPrevotes{HeldPrevotes: held}}
 }
 
-func TestLockedMemberCompletesQuorumOnceAtEachMemberThatLeavesTheRound(t *testing.T) {
+func TestLockedMemberCompletesQuorumOnceAtEachMemberThatLeavesTheView(t *testing.T) {
 	f := newFixtureOfSize(t, 10)
 	value, quorum := chain.Hash{1}, f.announcement.Quorum()
 	for member := 2; member <= 1+quorum; member++ {
@@ -21,8 +21,8 @@ func TestLockedMemberCompletesQuorumOnceAtEachMemberThatLeavesTheRound(t *testin
 	buildReport := func(value chain.Hash, authors ...int) *wire.CeremonyFrame {
 		return f.buildHeldPrevotesFrame(&wire.HeldPrevotes{Stage: uint32(StageDealings), Value: value[:], Authors: f.committee.NewSet(authors...).Encode()})
 	}
-	buildRoundChange := func(member int) *wire.CeremonyFrame {
-		return f.buildBatchFrame(f.signAs(member, Message{Kind: KindRoundChange, Stage: StageDealings, Round: 1}))
+	buildViewChange := func(member int) *wire.CeremonyFrame {
+		return f.buildBatchFrame(f.signAs(member, Message{Kind: KindViewChange, Stage: StageDealings, View: 1}))
 	}
 	for index, test := range []struct {
 		sender int
@@ -33,11 +33,11 @@ func TestLockedMemberCompletesQuorumOnceAtEachMemberThatLeavesTheRound(t *testin
 		{2, buildReport(value, 2, 3, 4, 9, 10), nil},
 		{3, buildReport(value, 2, 3, 4, 5, 6, 9, 10), nil},
 		{4, buildReport(chain.Hash{2}, 2, 3, 4, 5), nil},
-		{2, buildRoundChange(2), nil}, {3, buildRoundChange(3), nil}, {4, buildRoundChange(4), nil},
+		{2, buildViewChange(2), nil}, {3, buildViewChange(3), nil}, {4, buildViewChange(4), nil},
 		// Now f+1 members ask to leave.
-		{5, buildRoundChange(5), map[int]int{2: 2, 4: quorum, 5: quorum}},
+		{5, buildViewChange(5), map[int]int{2: 2, 4: quorum, 5: quorum}},
 		{6, buildReport(value, 2, 3, 4, 5, 6, 7), map[int]int{6: 1}},
-		{6, buildReport(value), nil}, {6, buildRoundChange(6), nil},
+		{6, buildReport(value), nil}, {6, buildViewChange(6), nil},
 	} {
 		output := f.deliverFrame(test.sender, test.frame)
 		for member := 2; member <= f.memberCount; member++ {
@@ -48,13 +48,13 @@ func TestLockedMemberCompletesQuorumOnceAtEachMemberThatLeavesTheRound(t *testin
 	}
 }
 
-func TestMemberReportsItsPrevotesBeforeItsRoundChange(t *testing.T) {
+func TestMemberReportsItsPrevotesBeforeItsViewChange(t *testing.T) {
 	f := newFixture(t)
 	f.deliverFromQuorum(Message{Kind: KindDealing})
 	value := chain.Hash{1}
 	f.deliverFromQuorum(Message{Kind: KindPrevote, Stage: StageDealings, Subject: value})
 	for _, envelope := range f.runUntil(testStart.Add(testDeadline.Sub(testStart) / 2)).Envelopes {
-		if envelope.Frame.GetBatch() != nil && f.listSentMessages(Output{Envelopes: []Envelope{envelope}}, 2)[0].Kind == KindRoundChange {
+		if envelope.Frame.GetBatch() != nil && f.listSentMessages(Output{Envelopes: []Envelope{envelope}}, 2)[0].Kind == KindViewChange {
 			break
 		}
 		if held := envelope.Frame.GetHeldPrevotes(); held != nil {
@@ -64,7 +64,7 @@ func TestMemberReportsItsPrevotesBeforeItsRoundChange(t *testing.T) {
 			return
 		}
 	}
-	t.Error("no report preceded the round change")
+	t.Error("no report preceded the view change")
 }
 
 func TestMalformedHeldPrevotesAreNamed(t *testing.T) {

@@ -148,7 +148,7 @@ func (c *itemCollector) updateReadiness(isUnderway bool, holdsHonestVotersValue 
 
 // findWaitEnd returns the end of any one wait, or 0 if there is none.
 func (c *itemCollector) findWaitEnd(holdsHonestVotersValue func() bool) time.Duration {
-	// Once an honest member has seen the same members fail, a value with their items could only split round 0.
+	// Once an honest member has seen the same members fail, a value with their items could only split view 0.
 	if c.findMember(c.isAwaitedUnconditionally) || (c.findMember(c.isAwaited) && !holdsHonestVotersValue()) {
 		return min(c.computeWaitEnd(c.awaitedMember), c.quorumAt+c.window)
 	}
@@ -232,7 +232,7 @@ func (c *itemCollector) computeLateTime() time.Duration {
 	return c.quorumAt + c.peers.getHopTime()
 }
 
-// holdsHonestVotersValue reports whether f+1 members have prevoted, in a leaderless round, only entries that this member holds.
+// holdsHonestVotersValue reports whether f+1 members have prevoted, in a leaderless view, only entries that this member holds.
 func (s *stageState) holdsHonestVotersValue() bool {
 	prevotes := s.transcript.byGroup[messageGroup{KindPrevote, s.stage}]
 	if s.sumAuthorWeights(prevotes) <= s.committee.GetFaultLimit() {

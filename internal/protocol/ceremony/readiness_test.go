@@ -253,15 +253,15 @@ func TestNoReportIsAwaitedBeyondQuorum(t *testing.T) {
 	}
 }
 
-// Malicious members could otherwise vote without reporting, and fail rounds while the slower honest members verify.
-func TestRoundHasNoTimeoutBeforeQuorumOfReports(t *testing.T) {
+// Malicious members could otherwise vote without reporting, and fail views while the slower honest members verify.
+func TestViewHasNoTimeoutBeforeQuorumOfReports(t *testing.T) {
 	f, jobs := newReportingFixture(t, chain.ProtocolVersion3)
 	f.runJobs(jobs)
 	f.deliverFromQuorum(Message{Kind: KindPrevote, Stage: StageReports, Subject: chain.Hash{1}})
 	for _, expected := range []uint32{0, 1} {
 		f.runUntil(f.clock.Wall.Add(10 * f.peers.getHopTime()))
-		if round := f.reports.agreement.GetRequestedRound(f.self); round != expected {
-			t.Errorf("the member has asked for round %d, expected %d", round, expected)
+		if view := f.reports.agreement.GetRequestedView(f.self); view != expected {
+			t.Errorf("the member has asked for view %d, expected %d", view, expected)
 		}
 		f.deliverFromQuorum(Message{Kind: KindReport, Subject: f.dealings.decision})
 	}

@@ -68,7 +68,7 @@ const participantsInterval = 100 * time.Millisecond
 func (c *Ceremony) storeChanges() {
 	// The messages of a proof of misbehaviour are copied to records that are never pruned.
 	for _, item := range c.transcript.evidence[c.stored.evidenceCount:] {
-		if slices.ContainsFunc(item.messages, (*Message).isReleased) {
+		if slices.ContainsFunc(item.messages, (*Message).isEvicted) {
 			break
 		}
 		for _, message := range item.messages {
@@ -99,7 +99,7 @@ func (o *outbox) storeRecord(key string, value []byte) {
 	o.output.Records = append(o.output.Records, Record{Key: key, Value: value})
 }
 
-// storeMessage lets a round change replace its author's previous one.
+// storeMessage lets a view change replace its author's previous one.
 func (o *outbox) storeMessage(prefix string, message *Message) {
 	stored := &wire.StoredMessage{Message: message.toWire(), Verdict: uint32(message.verdict)}
 	if prefix == messagePrefix && message.Kind == KindDealing && len(message.Body) > 0 {
@@ -109,7 +109,7 @@ func (o *outbox) storeMessage(prefix string, message *Message) {
 		return
 	}
 	key := binary.BigEndian.AppendUint16(append([]byte(prefix), byte(message.Kind), byte(message.Stage)), uint16(message.Author))
-	if message.Kind != KindRoundChange {
+	if message.Kind != KindViewChange {
 		key = append(key, message.Hash[:]...)
 	}
 	o.storeRecord(string(key), wire.Marshal(stored))
@@ -217,8 +217,8 @@ func (c *Ceremony) restoreMessages(messages []storedMessage) {
 		default:
 			c.adopt(stored.Message)
 			lastAdopted = stored.Hash
-			if stored.isReleased() {
-				c.residency.release(stored.Message)
+			if stored.isEvicted() {
+				c.residency.evict(stored.Message)
 			}
 		}
 	}
@@ -249,7 +249,7 @@ func (p *parameters) decodeStoredMessage(record Record) (*Message, error) {
 	if hasSeparateBody {
 		message.Body, message.bodyKey = record.Value, record.Key
 	}
-	if message.isReleased() {
+	if message.isEvicted() {
 		copy(message.Hash[:], dealingKey)
 		if message.Kind != KindDealing || !p.isMember(message.Author) {
 			return nil, fmt.Errorf("the key holds a %s of member %d, expected a member's dealing", message.Kind, message.Author)

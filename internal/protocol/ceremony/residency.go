@@ -17,17 +17,17 @@ import (
 // residency says which dealings have their bodies only on disk. They are nearly all of a ceremony's memory, and a member that
 // has its share needs them only for a late member or a late complaint.
 //
-// The caller decides when to release them. While they are released, it holds back each frame that NeedsBodies selects, and
-// reads them back for such a frame, and whenever CanReleaseBodies turns false. Until then the ceremony starts no job, stores no
+// The caller decides when to evict them. While they are evicted, it holds back each frame that NeedsBodies selects, and
+// reads them back for such a frame, and whenever CanEvictBodies turns false. Until then the ceremony starts no job, stores no
 // evidence and sends no dealing.
 type residency struct {
-	// released holds the dealings without a Body, by the key of their record.
-	released map[string]*Message
+	// evicted holds the dealings without a Body, by the key of their record.
+	evicted map[string]*Message
 	// transfers wait for those bodies.
 	transfers []dissemination.Transfer
 }
 
-func (m *Message) isReleased() bool { return m.bodyKey != "" && m.Body == nil }
+func (m *Message) isEvicted() bool { return m.bodyKey != "" && m.Body == nil }
 
 // EstimateMissingBodySize returns the bytes of the dealings that this member still expects, from the start until the outcome.
 func (c *Ceremony) EstimateMissingBodySize() int {
@@ -38,19 +38,19 @@ func (c *Ceremony) EstimateMissingBodySize() int {
 	return max(0, missingCount) * c.parameters.session.DealingSize()
 }
 
-// HasReleasedBodies reports whether RestoreBodies has anything to do. Transcript and Evidence then lack the dealings' bodies.
-func (c *Ceremony) HasReleasedBodies() bool { return len(c.residency.released) > 0 }
+// HasEvictedBodies reports whether RestoreBodies has anything to do. Transcript and Evidence then lack the dealings' bodies.
+func (c *Ceremony) HasEvictedBodies() bool { return len(c.residency.evicted) > 0 }
 
 // HasEvidence reports whether Evidence has any item, which may need a dealing's body.
 func (c *Ceremony) HasEvidence() bool { return len(c.transcript.evidence) > 0 }
 
-// CanReleaseBodies reports whether the ceremony has no use for the dealings' bodies.
-func (c *Ceremony) CanReleaseBodies() bool {
+// CanEvictBodies reports whether the ceremony has no use for the dealings' bodies.
+func (c *Ceremony) CanEvictBodies() bool {
 	return c.State() == api.StateSucceeded && !c.HasEvidence() && len(c.residency.transfers) == 0
 }
 
-// CanOmitBodies predicts CanReleaseBodies from the records with ResultPrefix. New then accepts a nil Value for the records
-// with DealingPrefix, and starts with those bodies released.
+// CanOmitBodies predicts CanEvictBodies from the records with ResultPrefix. New then accepts a nil Value for the records
+// with DealingPrefix, and starts with those bodies evicted.
 func CanOmitBodies(results []Record) bool {
 	var summary wire.StoredSummary
 	for _, record := range results {
@@ -62,41 +62,41 @@ func CanOmitBodies(results []Record) bool {
 	return summary.Share != nil && slices.ContainsFunc(results, isSuccess)
 }
 
-// ReleaseBodies requires CanReleaseBodies. It keeps the bodies that an earlier release has stored inside their messages.
-func (c *Ceremony) ReleaseBodies() {
+// EvictBodies requires CanEvictBodies. It keeps the bodies that an earlier release has stored inside their messages.
+func (c *Ceremony) EvictBodies() {
 	c.signatures = signatureChecker{}
 	for _, message := range c.transcript.byKey {
 		if message.bodyKey != "" {
-			c.residency.release(message)
+			c.residency.evict(message)
 		}
 	}
 }
 
-func (r *residency) release(dealing *Message) {
-	if r.released == nil {
-		r.released = map[string]*Message{}
+func (r *residency) evict(dealing *Message) {
+	if r.evicted == nil {
+		r.evicted = map[string]*Message{}
 	}
-	r.released[dealing.bodyKey] = dealing
+	r.evicted[dealing.bodyKey] = dealing
 	dealing.Body = nil
 }
 
 // RestoreBodies takes the records with DealingPrefix. It changes nothing if one is missing. The caller then calls HandleTimer.
 func (c *Ceremony) RestoreBodies(records []Record) error {
-	released := c.residency.released
-	found := slices.DeleteFunc(slices.Clone(records), func(record Record) bool { return released[record.Key] == nil })
-	if len(found) < len(released) {
-		return fmt.Errorf("the transcript has %d of %d dealings", len(found), len(released))
+	evicted := c.residency.evicted
+	found := slices.DeleteFunc(slices.Clone(records), func(record Record) bool { return evicted[record.Key] == nil })
+	if len(found) < len(evicted) {
+		return fmt.Errorf("the transcript has %d of %d dealings", len(found), len(evicted))
 	}
 	for _, record := range found {
-		released[record.Key].Body = record.Value
+		evicted[record.Key].Body = record.Value
 	}
-	c.residency.released = nil
+	c.residency.evicted = nil
 	return nil
 }
 
-// NeedsBodies reports whether HandleFrame would read a body that is released.
+// NeedsBodies reports whether HandleFrame would read a body that is evicted.
 func (c *Ceremony) NeedsBodies(frame *wire.CeremonyFrame) bool {
-	if !c.HasReleasedBodies() {
+	if !c.HasEvictedBodies() {
 		return false
 	}
 	// HandleFrame reports the errors.
@@ -115,11 +115,11 @@ func (c *Ceremony) NeedsBodies(frame *wire.CeremonyFrame) bool {
 	}
 }
 
-// takeReadyTransfers adds due to the waiting transfers, and returns all of them unless the bodies are released. Beyond one
+// takeReadyTransfers adds due to the waiting transfers, and returns all of them unless the bodies are evicted. Beyond one
 // per member it drops them, and their recipients ask again.
 func (c *Ceremony) takeReadyTransfers(due []dissemination.Transfer) []dissemination.Transfer {
 	waiting := slices.Concat(c.residency.transfers, due)
-	if c.HasReleasedBodies() {
+	if c.HasEvictedBodies() {
 		c.residency.transfers = waiting[:min(len(waiting), c.parameters.memberCount)]
 		return nil
 	}

@@ -36,7 +36,7 @@ func TestLateComplaintIsJudgedWithTheRestoredBody(t *testing.T) {
 		f := newPartFixture(t)
 		dealing := f.signAs(2, Message{Kind: KindDealing, Body: dkgtest.CorruptShares(f.session, f.signRealDealing(2).Body, 22)})
 		f.deliverCut(dealing, form)
-		f.ReleaseBodies()
+		f.EvictBodies()
 		complaint := f.signComplaint(7, dealing, dkgtest.VerifyDealing(f.session, 2, dealing.Body, 7, f.keys[6].EncryptionSecret()).Complaint)
 		if !f.NeedsBodies(f.buildBatchFrame(complaint)) {
 			t.Fatalf("form %d: NeedsBodies is false for a complaint, expected true", form)

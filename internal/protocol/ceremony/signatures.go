@@ -7,7 +7,7 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/protocol/signature"
 )
 
-// signatureChecker holds the tables of the members' keys until the ceremony fails or releases its bodies: a slow member has
+// signatureChecker holds the tables of the members' keys until the ceremony fails or evicts its bodies: a slow member has
 // the certificate before most other messages. A member signs about seven, and the tables are computed as members connect, which
 // is normally before ceremony_start.
 type signatureChecker struct {

@@ -13,7 +13,7 @@ import (
 )
 
 func TestSignedBytesMatchDocumentation(t *testing.T) {
-	message := Message{Kind: KindPrevote, Stage: StageReports, Round: 49, Subject: chain.Hash{3}}
+	message := Message{Kind: KindPrevote, Stage: StageReports, View: 49, Subject: chain.Hash{3}}
 	padding := strings.Repeat("00", 31)
 	expected := hex.EncodeToString([]byte("tuvara/prevote/v1\x00")) + "01" + padding + "02" + padding + "00000002" + "00000031" +
 		"03" + padding + "e3b0c44298fc1c149afbf4c8996fb92427ae41e4649b934ca495991b7852b855"
@@ -207,23 +207,23 @@ func TestStandbySignsNothing(t *testing.T) {
 	}
 }
 
-// The member may have precommitted on its lost disk. That round is over, so only catch-up can restore the lock.
+// The member may have precommitted on its lost disk. That view is over, so only catch-up can restore the lock.
 func TestCatchUpLocksThePrevoteQuorumOfBothStages(t *testing.T) {
 	f := newFixture(t)
 	clear(f.records)
 	f.restart(testStart.Add(time.Second))
 	expected := chain.Hash{1}
-	rounds := []*stageState{f.dealings, f.reports}
-	for _, round := range rounds {
+	views := []*stageState{f.dealings, f.reports}
+	for _, view := range views {
 		for member := 2; member <= 4; member++ {
-			f.deliverMessages(f.signAs(member, Message{Kind: KindRoundChange, Stage: round.stage, Round: 1}))
-			f.deliverMessages(f.signAs(member, Message{Kind: KindPrevote, Stage: round.stage, Subject: expected}))
+			f.deliverMessages(f.signAs(member, Message{Kind: KindViewChange, Stage: view.stage, View: 1}))
+			f.deliverMessages(f.signAs(member, Message{Kind: KindPrevote, Stage: view.stage, Subject: expected}))
 		}
 	}
 	f.runWithAnswers(testStart.Add(3*time.Second), 2, 3)
-	for _, round := range rounds {
-		if lock, isLocked := round.agreement.GetLock(); !isLocked || lock.Value != expected {
-			t.Errorf("stage %d has lock %v, expected value %s", round.stage, lock, expected)
+	for _, view := range views {
+		if lock, isLocked := view.agreement.GetLock(); !isLocked || lock.Value != expected {
+			t.Errorf("stage %d has lock %v, expected value %s", view.stage, lock, expected)
 		}
 	}
 }

@@ -27,7 +27,7 @@ type stageState struct {
 
 	// requiredEntries is the value of what this member held at its first prevote. It is nil until this process has prevoted.
 	requiredEntries []*Message
-	// leaderlessValue is what this member prevoted in a leaderless round 0. It restores requiredEntries after a restart.
+	// leaderlessValue is what this member prevoted in a leaderless view 0. It restores requiredEntries after a restart.
 	leaderlessValue chain.Hash
 	// decidedEntries is nil until the agreement has decided and this member holds every entry of the decision.
 	decidedEntries []*Message
@@ -69,10 +69,10 @@ func (s *stageState) observeMessage(message *Message) {
 		}
 		s.values.addValue(message.Subject, body)
 		s.fetcher.addHolder(s, message)
-	case KindRoundChange:
+	case KindViewChange:
 		s.forwarder.addLeaver(message.Author)
 	case KindPrevote:
-		if message.Author == s.self && message.Round == 0 && s.isLeaderless(message) {
+		if message.Author == s.self && message.View == 0 && s.isLeaderless(message) {
 			s.leaderlessValue = message.Subject
 		}
 		s.fetcher.addHolder(s, message)
@@ -99,7 +99,7 @@ func (s *stageState) signStatements(sign func(Message) bool) {
 		ObjectsTo:       s.objectsTo,
 		IsSuspected:     s.isSuspected,
 		IsSilent:        s.peers.isSilent,
-		WinsLottery:     func(round uint32) bool { return s.lottery.drawTicket(s.stage, round) != nil },
+		WinsLottery:     func(view uint32) bool { return s.lottery.drawTicket(s.stage, view) != nil },
 	}
 	for {
 		statement, isDue := s.agreement.Next(conditions)
@@ -117,10 +117,10 @@ func (s *stageState) signStatements(sign func(Message) bool) {
 		if !sign(message) {
 			return
 		}
-		if message.Kind == KindPrevote && message.Round == 0 && s.stage == StageDealings && s.hasDealingDigests() {
+		if message.Kind == KindPrevote && message.View == 0 && s.stage == StageDealings && s.hasDealingDigests() {
 			s.peers.outbox.prevotedDealers = s.encodeAuthors(message.Subject)
 		}
-		if message.Kind == KindRoundChange && !s.isLeaderless(&message) {
+		if message.Kind == KindViewChange && !s.isLeaderless(&message) {
 			// A split says nothing about the links, and a sample amid the dealings would measure their queues.
 			s.peers.measureRoundTrip()
 		}
@@ -141,15 +141,15 @@ func (s *stageState) encodeAuthors(value chain.Hash) []byte {
 }
 
 func (s *stageState) buildMessage(kind Kind, ballot agreement.Ballot) Message {
-	message := Message{Kind: kind, Stage: s.stage, Round: ballot.Round, Subject: ballot.Value}
+	message := Message{Kind: kind, Stage: s.stage, View: ballot.View, Subject: ballot.Value}
 	if kind == KindProposal {
-		message.Body = slices.Concat(s.values.getBody(ballot.Value), s.lottery.drawTicket(s.stage, ballot.Round))
+		message.Body = slices.Concat(s.values.getBody(ballot.Value), s.lottery.drawTicket(s.stage, ballot.View))
 	}
 	return message
 }
 
 func (s *stageState) buildValue() chain.Hash {
-	return s.values.addEntries(s.rules.selectValue(s.listHeldEntries(), s.agreement.GetRound()))
+	return s.values.addEntries(s.rules.selectValue(s.listHeldEntries(), s.agreement.GetView()))
 }
 
 func (s *stageState) listHeldEntries() []*Message {
@@ -168,11 +168,11 @@ func (s *stageState) listRequiredEntries() []*Message {
 
 // objectsTo reports whether a value omits what this member held at its first prevote. Any quorum contains one of f+1
 // honest members, so what that many held is in the decision. Later arrivals are not required, or faulty members could
-// fail every round with a new one.
+// fail every view with a new one.
 func (s *stageState) objectsTo(value chain.Hash) bool {
 	entries := s.values.resolve(value)
 	omitted := s.listOmittedEntries(entries)
-	return len(omitted) > 0 && !s.rules.permitsOmission(omitted, entries, s.agreement.GetRound())
+	return len(omitted) > 0 && !s.rules.permitsOmission(omitted, entries, s.agreement.GetView())
 }
 
 // listOmittedEntries returns the required entries that are not among those of a value.
@@ -207,9 +207,9 @@ func (s *stageState) isComplete() bool {
 	return s.decidedEntries != nil
 }
 
-func (s *stageState) hasVotedInDecidingRound(member int) bool {
+func (s *stageState) hasVotedInDecidingView(member int) bool {
 	ballot, _ := s.agreement.GetDecision()
-	return s.transcript.hasStatement(KindPrevote, s.stage, ballot.Round, member) || s.transcript.hasStatement(KindPrecommit, s.stage, ballot.Round, member)
+	return s.transcript.hasStatement(KindPrevote, s.stage, ballot.View, member) || s.transcript.hasStatement(KindPrecommit, s.stage, ballot.View, member)
 }
 
 func (s *stageState) findDecidedEntry(author int) *Message {

@@ -7,8 +7,8 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/committee"
 )
 
-// roundsPerWastedBurn is the number of failed rounds after which a member tolerates one more wasted burn per worker.
-const roundsPerWastedBurn = 8
+// viewsPerWastedBurn is the number of failed views after which a member tolerates one more wasted burn per worker.
+const viewsPerWastedBurn = 8
 
 // stageRules is what differs between the stages. An item is what each member contributes, and a value is a list of
 // entries by ascending author. Validity may change from false to true as messages arrive, but never back.
@@ -20,7 +20,7 @@ type stageRules interface {
 	findLastAuthor(authors *committee.Set) int
 	// countSources returns the number of peers that offer a missing item.
 	countSources(author int) int
-	// mayPrevoteEarly reports whether this member prevotes in round 0 without items of the required weight.
+	// mayPrevoteEarly reports whether this member prevotes in view 0 without items of the required weight.
 	mayPrevoteEarly() bool
 	// computeWaitEnd returns until when a missing item is awaited. failureAt is when its author counts as failed, and
 	// lateAt is one hop after the items have reached the required weight.
@@ -28,14 +28,14 @@ type stageRules interface {
 
 	getEntryKind() Kind
 	// listEntries returns the entries that this member holds, never nil. selectValue picks its own value from them, and in
-	// round 0 what it requires of other values.
+	// view 0 what it requires of other values.
 	listEntries(items *itemCollector) []*Message
-	selectValue(entries []*Message, round uint32) []*Message
+	selectValue(entries []*Message, view uint32) []*Message
 	isValidEntry(entry *Message) bool
 	// selectRequired returns those of this member's own entries that a value with the given entries needs.
 	selectRequired(own, entries []*Message) []*Message
 	// permitsOmission reports whether a value is acceptable although it lacks some entries of this member's own.
-	permitsOmission(omitted, entries []*Message, round uint32) bool
+	permitsOmission(omitted, entries []*Message, view uint32) bool
 }
 
 // dealingRules describe the first stage. Its items and entries are the available dealings, whatever their content.
@@ -66,7 +66,7 @@ func (r dealingRules) selectRequired(own, entries []*Message) []*Message {
 
 func (r dealingRules) countSources(dealer int) int { return r.availability.bodies.CountSources(dealer) }
 
-// computeWaitEnd awaits even a failed dealer while a peer offers its dealing, which would otherwise split round 0, and while the
+// computeWaitEnd awaits even a failed dealer while a peer offers its dealing, which would otherwise split view 0, and while the
 // remaining burns will outlast the agreement.
 func (r dealingRules) computeWaitEnd(dealer int, failureAt, _ time.Duration) time.Duration {
 	if r.countSources(dealer) > 0 || r.verification.hasLongBacklog() {
@@ -75,12 +75,12 @@ func (r dealingRules) computeWaitEnd(dealer int, failureAt, _ time.Duration) tim
 	return failureAt
 }
 
-// selectValue omits the dealers that have signed several dealings once a round has failed with them, unless that wastes
+// selectValue omits the dealers that have signed several dealings once a view has failed with them, unless that wastes
 // burns which delay the key. Members may have burned different ones, so any choice would make some of them burn again.
-func (r dealingRules) selectValue(dealings []*Message, round uint32) []*Message {
+func (r dealingRules) selectValue(dealings []*Message, view uint32) []*Message {
 	uncontested := slices.DeleteFunc(slices.Clone(dealings), r.isContested)
-	// In version 1, round 0 also fails for a proposer that is only silent.
-	hasFailedWithThem := round > 1 || (round == 1 && !r.transcript.isVersion1())
+	// In version 1, view 0 also fails for a proposer that is only silent.
+	hasFailedWithThem := view > 1 || (view == 1 && !r.transcript.isVersion1())
 	if !hasFailedWithThem || r.transcript.sumAuthorWeights(uncontested) < r.getRequiredItemWeight() || r.verification.hasLongBacklog() {
 		return r.transcript.dealers.removeSurplus(dealings)
 	}
@@ -93,7 +93,7 @@ func (r dealingRules) isContested(dealing *Message) bool {
 
 // permitsOmission requires each dealer's only dealing, and limits what the other dealers can cost: the burns that the value
 // wastes while this member has a long backlog, and the burns that it adds after that.
-func (r dealingRules) permitsOmission(omitted, entries []*Message, round uint32) bool {
+func (r dealingRules) permitsOmission(omitted, entries []*Message, view uint32) bool {
 	hasLongBacklog := r.verification.hasLongBacklog()
 	burnCount := 0
 	for _, dealing := range omitted {
@@ -106,7 +106,7 @@ func (r dealingRules) permitsOmission(omitted, entries []*Message, round uint32)
 			burnCount++
 		}
 	}
-	return burnCount <= (1+int(round)/roundsPerWastedBurn)*r.verification.jobLimit
+	return burnCount <= (1+int(view)/viewsPerWastedBurn)*r.verification.jobLimit
 }
 
 // reportItems describe the items of the second stage in all protocol versions.
@@ -152,7 +152,7 @@ func (r reportItems) computeWaitEnd(author int, failureAt, lateAt time.Duration)
 	if author != r.transcript.self && r.dealings.findDecidedEntry(author) == nil && r.transcript.dealers.isAsked(author, r.dealings.lastDecidedAuthor) {
 		return 0
 	}
-	if !r.dealings.hasVotedInDecidingRound(author) {
+	if !r.dealings.hasVotedInDecidingView(author) {
 		failureAt = min(failureAt, r.dealings.peers.computeSilenceEnd(author))
 	}
 	return min(failureAt, max(lateAt, r.dealings.items.quorumAt+failureTimeout))

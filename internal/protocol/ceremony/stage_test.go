@@ -113,7 +113,7 @@ func TestLotteryProposalNeedsItsAuthorsWinningTicket(t *testing.T) {
 		{loser, loser, dkg.TicketSize, false}, {winner, winner, dkg.TicketSize, true},
 	} {
 		ticket := drawTicket(test.ticketHolder)
-		proposal := f.signAs(test.author, Message{Kind: KindProposal, Stage: StageReports, Round: 1, Subject: sha256.Sum256(nil), Body: ticket[:test.ticketSize]})
+		proposal := f.signAs(test.author, Message{Kind: KindProposal, Stage: StageReports, View: 1, Subject: sha256.Sum256(nil), Body: ticket[:test.ticketSize]})
 		_, err := f.HandleFrame(f.clock.Instant, 2, f.buildBatchFrame(proposal))
 		if isAdmitted := f.transcript.byKey[proposal.Hash] != nil; isAdmitted != test.isValid || (err == nil) != test.isValid {
 			t.Errorf("%+v: isAdmitted is %t and the error is %v", test, isAdmitted, err)
@@ -121,15 +121,15 @@ func TestLotteryProposalNeedsItsAuthorsWinningTicket(t *testing.T) {
 	}
 }
 
-func TestDecidedMemberSendsPrecommitQuorumOnceToMemberThatAsksForLaterRound(t *testing.T) {
+func TestDecidedMemberSendsPrecommitQuorumOnceToMemberThatAsksForLaterView(t *testing.T) {
 	f := newFixture(t)
 	for member := 2; member <= 4; member++ {
 		f.deliverMessages(f.signAs(member, Message{Kind: KindPrecommit, Stage: StageDealings, Subject: chain.Hash{1}}))
 	}
 	for index, expectedCount := range []int{f.announcement.Quorum(), 0} {
-		output := f.deliverMessages(f.signAs(3, Message{Kind: KindRoundChange, Stage: StageDealings, Round: uint32(index + 1)}))
+		output := f.deliverMessages(f.signAs(3, Message{Kind: KindViewChange, Stage: StageDealings, View: uint32(index + 1)}))
 		if count := len(f.listSentMessages(output, 3)); count != expectedCount || len(f.listSentMessages(output, 4)) > 0 {
-			t.Errorf("round change %d got %d precommits, expected %d, and none for another member", index+1, count, expectedCount)
+			t.Errorf("view change %d got %d precommits, expected %d, and none for another member", index+1, count, expectedCount)
 		}
 	}
 }

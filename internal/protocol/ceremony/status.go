@@ -139,7 +139,7 @@ func (c *Ceremony) Status() Status {
 		BurnCPU:       time.Duration(c.outcome.summary.BurnCpuNanoseconds),
 		CheckTime:     time.Duration(c.outcome.summary.CheckNanoseconds),
 		EvidenceCount: len(c.transcript.evidence),
-		DealingRound:  c.dealings.agreement.GetRound(), ComplaintRound: c.reports.agreement.GetRound(),
+		DealingView:   c.dealings.agreement.GetView(), ComplaintView: c.reports.agreement.GetView(),
 		ProgressAtEnd:     c.outcome.listProgressAtEnd(),
 		IsNonVoter:        c.IsNonVoter(),
 		IsPastDeadline:    c.guard.isExpiredAt(c.clock.Wall),
@@ -248,12 +248,12 @@ func (s *stageState) explainStatus() (string, []int) {
 		return fmt.Sprintf("holding %ss of %d of %d %s; %d are required", itemKind, s.items.authors.GetWeight(),
 			s.committee.GetTotalWeight(), s.getWeightUnit(), s.rules.getRequiredItemWeight()), awaited
 	}
-	round := s.agreement.GetRound()
-	if proposer := s.agreement.GetProposer(); proposer != 0 && !s.transcript.hasStatement(KindProposal, s.stage, round, proposer) {
-		return fmt.Sprintf("waiting for the proposal of round %d on the %ss", round, itemKind), []int{proposer}
+	view := s.agreement.GetView()
+	if proposer := s.agreement.GetProposer(); proposer != 0 && !s.transcript.hasStatement(KindProposal, s.stage, view, proposer) {
+		return fmt.Sprintf("waiting for the proposal of round %d on the %ss", view, itemKind), []int{proposer}
 	}
-	return fmt.Sprintf("waiting for the votes of round %d on the %ss", round, itemKind),
-		s.selectMembers(func(member int) bool { return !s.transcript.hasStatement(KindPrevote, s.stage, round, member) })
+	return fmt.Sprintf("waiting for the votes of round %d on the %ss", view, itemKind),
+		s.selectMembers(func(member int) bool { return !s.transcript.hasStatement(KindPrevote, s.stage, view, member) })
 }
 
 // getWeightUnit returns what the weights in a reason count.

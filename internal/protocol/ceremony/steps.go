@@ -49,7 +49,7 @@ func (c *Ceremony) advanceStage(stage *stageState) {
 
 func (c *Ceremony) canBurn() bool {
 	isUseless := c.outcome.success == nil && (c.outcome.failure != nil || c.guard.isExpired())
-	return c.guard.isStarted() && !c.guard.isStandby && c.outcome.keyError == nil && !isUseless && !c.isShareDeferred && !c.HasReleasedBodies()
+	return c.guard.isStarted() && !c.guard.isStandby && c.outcome.keyError == nil && !isUseless && !c.isShareDeferred && !c.HasEvictedBodies()
 }
 
 func (c *Ceremony) scheduleJobs() {

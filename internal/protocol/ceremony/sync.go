@@ -17,12 +17,12 @@ type messageGroup struct {
 	stage Stage
 }
 
-// syncGroups is part of the wire format. A message depends only on earlier groups and its own: a vote on round changes,
+// syncGroups is part of the wire format. A message depends only on earlier groups and its own: a vote on view changes,
 // a blocked member's proposal on votes and its item on a proposal, a complaint on its dealing, and a reveal on a complaint.
 var syncGroups = [...]messageGroup{
 	{KindConfirmation, 0}, {KindAbort, 0},
-	{KindRoundChange, StageDealings}, {KindPrevote, StageDealings}, {KindPrecommit, StageDealings}, {KindProposal, StageDealings},
-	{KindRoundChange, StageReports}, {KindPrevote, StageReports}, {KindPrecommit, StageReports}, {KindProposal, StageReports},
+	{KindViewChange, StageDealings}, {KindPrevote, StageDealings}, {KindPrecommit, StageDealings}, {KindProposal, StageDealings},
+	{KindViewChange, StageReports}, {KindPrevote, StageReports}, {KindPrecommit, StageReports}, {KindProposal, StageReports},
 	{KindDealing, 0}, {KindReport, 0}, {KindComplaint, 0}, {KindReveal, 0},
 }
 
@@ -38,7 +38,7 @@ var (
 	backgroundSync = transcriptsync.Rate{MinInterval: 30 * time.Second, MaxInterval: 30 * time.Second, PeerCount: 1}
 	// lateSync applies while it lacks a certificate or its share after the deadline, which can last for hours.
 	lateSync = transcriptsync.Rate{MinInterval: 2 * time.Second, MaxInterval: 30 * time.Second, PeerCount: 1}
-	// urgentSync relays a vote well within a round's timeout.
+	// urgentSync relays a vote well within a view's timeout.
 	urgentSync = transcriptsync.Rate{MinInterval: 500 * time.Millisecond, MaxInterval: 4 * time.Second, PeerCount: 2}
 )
 
@@ -52,7 +52,7 @@ func (c *Ceremony) newSyncer() *transcriptsync.Syncer {
 		SelectNeed:  func(group int) transcriptsync.Need { return c.selectNeed(syncGroups[group]) },
 		IsMissing:   c.admission.isMissing,
 		LacksAuthor: func(subgroup transcriptsync.Subgroup, author int) bool {
-			return c.admission.lacksAuthor(syncGroups[subgroup.Group], subgroup.Round, author)
+			return c.admission.lacksAuthor(syncGroups[subgroup.Group], subgroup.View, author)
 		},
 		NeedsMorePeers: c.needsMorePeers,
 		IsCatchingUp:   func() bool { return c.guard.isCatchingUp() },
@@ -69,9 +69,9 @@ func (c *Ceremony) newSyncer() *transcriptsync.Syncer {
 func (c *Ceremony) selectNeed(group messageGroup) transcriptsync.Need {
 	need, isUseless := transcriptsync.NeedMessages, false
 	switch group.kind {
-	case KindRoundChange, KindPrevote, KindPrecommit:
+	case KindViewChange, KindPrevote, KindPrecommit:
 		_, isUseless = c.admission.selectStage(group.stage).agreement.GetDecision()
-		if group.kind == KindRoundChange {
+		if group.kind == KindViewChange {
 			need = transcriptsync.NeedAuthors
 		}
 	case KindProposal:
@@ -82,7 +82,7 @@ func (c *Ceremony) selectNeed(group messageGroup) transcriptsync.Need {
 		// Beside an abort, a further confirmation can be evidence.
 		isUseless = c.outcome.success != nil && len(c.transcript.byGroup[messageGroup{kind: KindAbort}]) == 0
 	case KindDealing:
-		// The exchange moves each dealer's first dealing. But it pauses a source that has failed, for longer than a round, and
+		// The exchange moves each dealer's first dealing. But it pauses a source that has failed, for longer than a view, and
 		// repeats no offer that a peer has dropped.
 		areArriving := !c.dealings.items.isReady && c.clock.Monotonic < c.dealings.items.quietAt+failureTimeout
 		isUseless = c.dealings.isComplete() || areArriving || c.bodies.CountObtainable() > 0

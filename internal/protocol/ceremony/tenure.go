@@ -6,7 +6,7 @@ import (
 )
 
 // votingRole says whether this data directory signs the messages that could conflict with another directory's: proposals,
-// votes, round changes, the confirmation and the abort.
+// votes, view changes, the confirmation and the abort.
 type votingRole uint8
 
 const (

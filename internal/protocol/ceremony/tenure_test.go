@@ -27,7 +27,7 @@ func TestTenureLimitsSignatures(t *testing.T) {
 		f.runWithAnswers(testStart.Add(time.Second), 2, 3, 4)
 		for kind, expected := range map[Kind]bool{
 			KindDealing: true, KindComplaint: true, KindReport: true, KindReveal: true,
-			KindProposal: isVoter, KindPrevote: isVoter, KindPrecommit: isVoter, KindRoundChange: isVoter, KindConfirmation: isVoter,
+			KindProposal: isVoter, KindPrevote: isVoter, KindPrecommit: isVoter, KindViewChange: isVoter, KindConfirmation: isVoter,
 		} {
 			if f.guard.canSign(kind) != expected {
 				t.Errorf("tenure %d: canSign(%s) is %t, expected %t", tenure, kind, !expected, expected)
@@ -67,7 +67,7 @@ func TestActiveDirectoryAdoptsForgottenVote(t *testing.T) {
 	f.runWithAnswers(testStart.Add(10*time.Second), 2, 3, 4)
 	f.deliverFromQuorum(Message{Kind: KindDealing})
 	if prevotes := f.transcript.bySlot[forgotten.getSlot()]; len(prevotes) != 1 || !f.guard.canSign(KindPrecommit) {
-		t.Errorf("the member has %d prevotes in round 0, expected only the adopted one, and that it may precommit", len(prevotes))
+		t.Errorf("the member has %d prevotes in view 0, expected only the adopted one, and that it may precommit", len(prevotes))
 	}
 }
 

@@ -21,18 +21,18 @@ type slot struct {
 type topic struct {
 	kind    Kind
 	stage   Stage
-	round   uint32
+	view    uint32
 	subject chain.Hash
 }
 
 func (m *Message) getTopic() topic {
-	return topic{kind: m.Kind, stage: m.Stage, round: m.Round, subject: m.Subject}
+	return topic{kind: m.Kind, stage: m.Stage, view: m.View, subject: m.Subject}
 }
 
 func (m *Message) getSlot() slot {
 	key := slot{topic: m.getTopic(), author: m.Author}
-	if m.Kind == KindRoundChange {
-		key.round = 0
+	if m.Kind == KindViewChange {
+		key.view = 0
 	}
 	if m.Kind != KindComplaint && m.Kind != KindReveal {
 		key.subject = chain.Hash{}
@@ -40,8 +40,8 @@ func (m *Message) getSlot() slot {
 	return key
 }
 
-// transcript indexes the authenticated messages that this member holds. Only a round change ever leaves it, when its
-// author asks for a higher round.
+// transcript indexes the authenticated messages that this member holds. Only a view change ever leaves it, when its
+// author asks for a higher view.
 type transcript struct {
 	*parameters
 	// byKey holds each message under the key by which members fetch it; see getKey.
@@ -93,7 +93,7 @@ func (t *transcript) add(message *Message) {
 	group := message.getGroup()
 	index, _ := slices.BinarySearchFunc(t.byGroup[group], message, compareMessages)
 	t.byGroup[group] = slices.Insert(t.byGroup[group], index, message)
-	if message.Kind == KindRoundChange {
+	if message.Kind == KindViewChange {
 		for _, replaced := range t.bySlot[key] {
 			delete(t.byKey, replaced.Hash)
 			index, _ := slices.BinarySearchFunc(t.byGroup[group], replaced, compareMessages)
@@ -126,7 +126,7 @@ func (t *transcript) selectSigners(signed topic, weight committee.Weight) []*Mes
 	return messages[:count]
 }
 
-// getKey returns a message's hash, except for a proposal of a leaderless round. That only stores a value, so one
+// getKey returns a message's hash, except for a proposal of a leaderless view. That only stores a value, so one
 // proposal per value is enough, whoever signed it.
 func (t *transcript) getKey(message *Message) chain.Hash {
 	if t.isStoredValue(message) {
@@ -157,8 +157,8 @@ func (t *transcript) findByKey(key chain.Hash) *Message {
 	return t.proofsByKey[key]
 }
 
-func (t *transcript) hasStatement(kind Kind, stage Stage, round uint32, author int) bool {
-	return len(t.bySlot[slot{topic{kind: kind, stage: stage, round: round}, author}]) > 0
+func (t *transcript) hasStatement(kind Kind, stage Stage, view uint32, author int) bool {
+	return len(t.bySlot[slot{topic{kind: kind, stage: stage, view: view}, author}]) > 0
 }
 
 // listVariants returns the held messages that equal message apart from the body. A ticket has many valid proofs, so
@@ -196,7 +196,7 @@ func (t *transcript) listAll() []*Message {
 
 // compareMessages is a total order in which a message follows the messages that it depends on.
 func compareMessages(a, b *Message) int {
-	if order := cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Stage, b.Stage), cmp.Compare(a.Round, b.Round), a.Author-b.Author); order != 0 {
+	if order := cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Stage, b.Stage), cmp.Compare(a.View, b.View), a.Author-b.Author); order != 0 {
 		return order
 	}
 	return transcriptsync.CompareHashes(a.Hash, b.Hash)

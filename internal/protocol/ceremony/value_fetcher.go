@@ -21,18 +21,18 @@ const (
 	// firstDealingWaveLength applies to dealings instead. The exchange asks one of those holders at a time.
 	firstDealingWaveLength = 8
 	// The lists of dealings that at most f members have prevoted may cost firstWaveSize and this part of the dealings' size.
-	// Each member can have a list of its own. They only end a split round early, because the dealings spread without them.
+	// Each member can have a list of its own. They only end a split view early, because the dealings spread without them.
 	listBudgetDivisor = 32
 	// smallMessageSize is about the size of a report or a complaint.
 	smallMessageSize = 512
 )
 
 // valueFetcher requests what this member lacks of a value from the members that proposed or prevoted it. A periodic sync would
-// find the same messages, but not within a round. It ends up asking the weight f+1, because f of a value's voters may only
+// find the same messages, but not within a view. It ends up asking the weight f+1, because f of a value's voters may only
 // pretend to hold it.
 type valueFetcher struct {
 	sources map[chain.Hash]*valueSources
-	// open holds the values of leaderless rounds that may need a request. Their voters require their entries of every later proposer.
+	// open holds the values of leaderless views that may need a request. Their voters require their entries of every later proposer.
 	open []*valueSources
 	// unsupportedSize is the size of the requested lists of dealings that at most f members had prevoted.
 	unsupportedSize int
@@ -123,11 +123,11 @@ func (f *valueFetcher) sendRequests(s *stageState, channels fetchChannels) {
 	}
 }
 
-// requestProposedEntries asks a lottery's winner, whoever else was asked. The other holders may all be silent, and the round
+// requestProposedEntries asks a lottery's winner, whoever else was asked. The other holders may all be silent, and the view
 // leaves one hop for this fetch. One reply bounds the duplicates.
 func (f *valueFetcher) requestProposedEntries(value chain.Hash, proposer int, s *stageState, syncer *transcriptsync.Syncer) {
 	sources := f.sources[value]
-	isLottery := s.describeAgreement().ClassifyRound(s.agreement.GetRound()) == agreement.LotteryRound
+	isLottery := s.describeAgreement().ClassifyView(s.agreement.GetView()) == agreement.LotteryView
 	if isLottery && proposer != 0 && sources != nil && sources.entrySource != proposer && s.values.hasValue(value) {
 		sources.entrySource = proposer
 		syncer.FetchFrom(proposer, s.listMissingKeys(value))
@@ -199,7 +199,7 @@ func (f *valueFetcher) requestValue(sources *valueSources, s *stageState, channe
 		case attempt.isForEntries || sources.isLeaderless:
 			channels.sync.FetchFrom(holder, keys)
 		default:
-			// Only the values of a leaderless round have keys.
+			// Only the values of a leaderless view have keys.
 			channels.sync.QueueUrgentPass(holder)
 		}
 		if isOptional {

@@ -54,7 +54,7 @@ func TestLargeValueIsFetchedInGrowingWaves(t *testing.T) {
 	}
 }
 
-func TestListsOfSplitRoundAreBoundedUnlessSupported(t *testing.T) {
+func TestListsOfSplitViewAreBoundedUnlessSupported(t *testing.T) {
 	f := newVersionedFixture(t, 400, chain.ProtocolVersion2)
 	for member := 2; member <= f.memberCount; member++ {
 		f.sync.SetConnection(member, true)
@@ -87,7 +87,7 @@ func TestLotteryWinnerIsAskedWhileSilentVoterHoldsTheRequest(t *testing.T) {
 	}
 	f.deliverFromQuorum(Message{Kind: KindDealing})
 	for member := 2; member <= f.memberCount; member++ {
-		f.deliverMessages(f.signAs(member, Message{Kind: KindRoundChange, Stage: StageDealings, Round: 1}))
+		f.deliverMessages(f.signAs(member, Message{Kind: KindViewChange, Stage: StageDealings, View: 1}))
 	}
 	missing := f.signAs(7, Message{Kind: KindDealing})
 	values := newValueTable(StageDealings, nil, nil)
@@ -96,7 +96,7 @@ func TestLotteryWinnerIsAskedWhileSilentVoterHoldsTheRequest(t *testing.T) {
 	f.deliverMessages(f.signAs(2, Message{Kind: KindProposal, Stage: StageDealings, Subject: value, Body: values.getBody(value)}))
 	f.deliverMessages(f.signAs(2, Message{Kind: KindPrevote, Stage: StageDealings, Subject: value}))
 	ticket := f.session.DrawTicket(3, int(StageDealings), 1, f.keys[2].EncryptionSecret())
-	proposal := Message{Kind: KindProposal, Stage: StageDealings, Round: 1, Subject: value, Body: slices.Concat(values.getBody(value), ticket[:])}
+	proposal := Message{Kind: KindProposal, Stage: StageDealings, View: 1, Subject: value, Body: slices.Concat(values.getBody(value), ticket[:])}
 	if !hasFetchRequest(f.deliverMessages(f.signAs(3, proposal)), 3, missing.Hash) {
 		t.Error("the proposer was not asked for the missing dealing")
 	}

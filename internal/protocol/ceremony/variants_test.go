@@ -24,7 +24,7 @@ func encodePoints(points ...bls.G1Affine) (encoded []byte) {
 	return encoded
 }
 
-// signVariant returns a valid proposal of the empty value in round 1 of the second stage. The proof of its ticket uses nonce.
+// signVariant returns a valid proposal of the empty value in view 1 of the second stage. The proof of its ticket uses nonce.
 func (f *fixture) signVariant(author int, nonce uint64) *Message {
 	// The scalar is the first field, and package dkg does not export it.
 	witness := *(*secret.Scalar)(unsafe.Pointer(f.keys[author-1].EncryptionSecret()))
@@ -38,12 +38,12 @@ func (f *fixture) signVariant(author int, nonce uint64) *Message {
 	challenge := curve.ExpandShortScalar([curve.ShortScalarSize]byte(digest[:]))
 	response := secret.ReduceScalar(challenge.Bytes()).Multiply(witness).Add(scalar).Bytes()
 	ticket := slices.Concat(encodePoints(statement.Images[1]), digest[:curve.ShortScalarSize], response[:])
-	return f.signAs(author, Message{Kind: KindProposal, Stage: StageReports, Round: 1, Subject: sha256.Sum256(nil), Body: ticket})
+	return f.signAs(author, Message{Kind: KindProposal, Stage: StageReports, View: 1, Subject: sha256.Sum256(nil), Body: ticket})
 }
 
 func TestVariantsOfSupportedProposalAreBounded(t *testing.T) {
 	f := newVersionedFixture(t, 4, chain.ProtocolVersion2)
-	prevote := Message{Kind: KindPrevote, Stage: StageReports, Round: 1, Subject: sha256.Sum256(nil)}
+	prevote := Message{Kind: KindPrevote, Stage: StageReports, View: 1, Subject: sha256.Sum256(nil)}
 	f.deliverMessages(f.signAs(3, prevote), f.signAs(4, prevote))
 	var variant *Message
 	for nonce := range uint64(maxViolations + 10) {
@@ -65,14 +65,14 @@ func TestBlockedAuthorAddsOneVariantOfSupportedProposal(t *testing.T) {
 	for index := range byte(maxViolations + 1) {
 		f.deliverMessages(f.signAs(2, Message{Kind: KindConfirmation, Subject: chain.Hash{index}}))
 	}
-	prevote := Message{Kind: KindPrevote, Stage: StageReports, Round: 1, Subject: sha256.Sum256(nil)}
+	prevote := Message{Kind: KindPrevote, Stage: StageReports, View: 1, Subject: sha256.Sum256(nil)}
 	f.deliverMessages(f.signAs(3, prevote), f.signAs(4, prevote), f.signVariant(2, 1), f.signVariant(2, 2))
 	if count := len(f.transcript.byGroup[messageGroup{KindProposal, StageReports}]); count != 1 {
 		t.Errorf("holds %d variants, expected 1", count)
 	}
 }
 
-// Member 2 signs every value that another member prevotes in round 0. Each may be the only copy, and is a conflict.
+// Member 2 signs every value that another member prevotes in view 0. Each may be the only copy, and is a conflict.
 func TestEvidenceIsBoundedPerKindAndKeepsProofOfMalice(t *testing.T) {
 	f := newVersionedFixture(t, 16, chain.ProtocolVersion2)
 	for voter := 3; voter <= f.memberCount; voter++ {

@@ -27,7 +27,7 @@ type messageVector struct {
 	Kind      string          `json:"kind"`
 	Author    int             `json:"author"`
 	Stage     Stage           `json:"stage"`
-	Round     uint32          `json:"round"`
+	View      uint32          `json:"round"`
 	Subject   chain.Hash      `json:"subject"`
 	Body      api.HexBytes    `json:"body"`
 	Signature chain.Signature `json:"signature"`
@@ -58,31 +58,31 @@ func (f *fixture) encodeVector() ceremonyVector {
 	vector := ceremonyVector{ChainID: f.config.ChainID, Announcement: f.announcement, Shares: joinShares(f.Shares()), Certificate: certificate}
 	for _, m := range f.transcript.listAll() {
 		if m.Author == f.self || m.Kind == KindDealing || m.Kind == KindComplaint {
-			vector.Messages = append(vector.Messages, messageVector{m.Kind.String(), m.Author, m.Stage, m.Round, m.Subject, m.Body, m.Signature, m.Hash})
+			vector.Messages = append(vector.Messages, messageVector{m.Kind.String(), m.Author, m.Stage, m.View, m.Subject, m.Body, m.Signature, m.Hash})
 		}
 	}
 	return vector
 }
 
-// waitForOwnMessage advances the clock until the member has signed a message of this kind, stage and round.
-func (f *fixture) waitForOwnMessage(kind Kind, stage Stage, round uint32) *Message {
+// waitForOwnMessage advances the clock until the member has signed a message of this kind, stage and view.
+func (f *fixture) waitForOwnMessage(kind Kind, stage Stage, view uint32) *Message {
 	f.t.Helper()
 	for ; f.clock.Wall.Before(testDeadline); f.runUntil(f.clock.Wall.Add(100 * time.Millisecond)) {
 		for _, message := range f.transcript.listAll() {
-			if message.Author == f.self && message.Kind == kind && message.Stage == stage && message.Round == round {
+			if message.Author == f.self && message.Kind == kind && message.Stage == stage && message.View == view {
 				return message
 			}
 		}
 	}
-	f.t.Fatalf("the member has signed no %s of stage %d and round %d", kind, stage, round)
+	f.t.Fatalf("the member has signed no %s of stage %d and view %d", kind, stage, view)
 	return nil
 }
 
-// decideOwnValue has the others vote for what the member prevotes in a round.
-func (f *fixture) decideOwnValue(stage Stage, round uint32) {
-	value := f.waitForOwnMessage(KindPrevote, stage, round).Subject
-	f.deliverFromOthers(Message{Kind: KindPrevote, Stage: stage, Round: round, Subject: value})
-	f.deliverFromOthers(Message{Kind: KindPrecommit, Stage: stage, Round: round, Subject: value})
+// decideOwnValue has the others vote for what the member prevotes in a view.
+func (f *fixture) decideOwnValue(stage Stage, view uint32) {
+	value := f.waitForOwnMessage(KindPrevote, stage, view).Subject
+	f.deliverFromOthers(Message{Kind: KindPrevote, Stage: stage, View: view, Subject: value})
+	f.deliverFromOthers(Message{Kind: KindPrecommit, Stage: stage, View: view, Subject: value})
 }
 
 // deliverVectorDealings returns the dealings by position, after the member has verified them.
@@ -100,15 +100,15 @@ func (f *fixture) deliverVectorDealings() map[int]*Message {
 	return dealings
 }
 
-// runVectorCeremony decides the dealings in the first lottery round, and the faulty dealings in round 0.
+// runVectorCeremony decides the dealings in the first lottery view, and the faulty dealings in view 0.
 func (f *fixture) runVectorCeremony() {
-	const lotteryRound = 2
+	const lotteryView = 2
 	cheating := f.deliverVectorDealings()[qualifiedCheater]
-	for round := range uint32(lotteryRound) {
-		f.waitForOwnMessage(KindPrevote, StageDealings, round)
-		f.deliverFromOthers(Message{Kind: KindRoundChange, Stage: StageDealings, Round: round + 1})
+	for view := range uint32(lotteryView) {
+		f.waitForOwnMessage(KindPrevote, StageDealings, view)
+		f.deliverFromOthers(Message{Kind: KindViewChange, Stage: StageDealings, View: view + 1})
 	}
-	f.decideOwnValue(StageDealings, lotteryRound)
+	f.decideOwnValue(StageDealings, lotteryView)
 	f.deliverFromOthers(Message{Kind: KindReport, Subject: f.dealings.decision})
 	f.decideOwnValue(StageReports, 0)
 	verdict := dkgtest.VerifyDealing(f.session, qualifiedCheater, cheating.Body, lateVictim, f.keys[lateVictim-1].EncryptionSecret())
@@ -136,7 +136,7 @@ type ruleVector struct {
 	Announcement *chain.Announcement `json:"announcement"`
 	DealerRanks  []int               `json:"dealers_by_rank"`
 	Proposers    [2][]int            `json:"scheduled_proposers_by_stage"`
-	Rounds       []roundVector       `json:"rounds_of_stage_1"`
+	Views        []viewVector        `json:"rounds_of_stage_1"`
 	// The keys are those of DealingHash, which also stands for a value of stage 2.
 	DealingHash chain.Hash `json:"dealing_hash"`
 	ValueKey    chain.Hash `json:"value_key"`
@@ -146,19 +146,19 @@ type ruleVector struct {
 	Frame api.HexBytes `json:"mesh_frame"`
 }
 
-type roundVector struct {
+type viewVector struct {
 	Kind    string `json:"kind"`
 	Winners []int  `json:"winners,omitempty"`
 }
 
-func (f *fixture) describeRound(round uint32) roundVector {
-	kindNames := map[agreement.RoundKind]string{
-		agreement.LeaderlessRound: "leaderless", agreement.LotteryRound: "lottery", agreement.ScheduledRound: "scheduled",
+func (f *fixture) describeView(view uint32) viewVector {
+	kindNames := map[agreement.ViewKind]string{
+		agreement.LeaderlessView: "leaderless", agreement.LotteryView: "lottery", agreement.ScheduledView: "scheduled",
 	}
-	return roundVector{kindNames[f.describeAgreement().ClassifyRound(round)], f.selectMembers(func(member int) bool {
+	return viewVector{kindNames[f.describeAgreement().ClassifyView(view)], f.selectMembers(func(member int) bool {
 		memberParameters := *f.parameters
 		memberParameters.self = member
-		return newLottery(&memberParameters, f.keys[member-1]).drawTicket(StageDealings, round) != nil
+		return newLottery(&memberParameters, f.keys[member-1]).drawTicket(StageDealings, view) != nil
 	})}
 }
 
@@ -166,7 +166,7 @@ func TestVersion3RulesMatchFrozenVectors(t *testing.T) {
 	f := newWeightedFixture(t, chain.DealersThreshold, slices.Repeat([]int{1, 2, 1, 5}, 5)...)
 	dealing := f.signRealDealing(2)
 	frame := f.buildBatchFrame(f.cutDealing(dealing, 4, FormPart), f.cutDealing(dealing, 4, FormRemainder),
-		f.signAs(3, Message{Kind: KindPrevote, Stage: StageReports, Round: 5, Subject: dealing.Hash}))
+		f.signAs(3, Message{Kind: KindPrevote, Stage: StageReports, View: 5, Subject: dealing.Hash}))
 	frame.GetBatch().PrevotedDealers = f.committee.SelectMembers(f.dealers.isPrimary).Encode()
 	vector := ruleVector{
 		ChainID: f.config.ChainID, Announcement: f.announcement, DealerRanks: f.dealers.order,
@@ -175,8 +175,8 @@ func TestVersion3RulesMatchFrozenVectors(t *testing.T) {
 		ProofKey: computeProofKey(dealing.Hash), ConflictKey: computeConflictKey(dealing.Hash),
 		Frame: wire.Marshal(&wire.MeshFrame{Payload: &wire.MeshFrame_Ceremony{Ceremony: frame}}),
 	}
-	for round := range uint32(f.maxFaultyCount + 2) {
-		vector.Rounds = append(vector.Rounds, f.describeRound(round))
+	for view := range uint32(f.maxFaultyCount + 2) {
+		vector.Views = append(vector.Views, f.describeView(view))
 	}
 	require.MatchesVectors(t, "testdata/rules-v3.json", vector)
 }

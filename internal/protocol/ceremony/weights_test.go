@@ -61,13 +61,13 @@ func TestVotingStartsAtAnnouncedAt(t *testing.T) {
 func listSkewedWeights() []int { return slices.Concat(slices.Repeat([]int{1}, 30), []int{90, 90, 90}) }
 
 func TestLowestRankFollowsWeight(t *testing.T) {
-	const roundCount = 200
+	const viewCount = 200
 	f := newWeightedFixture(t, chain.DealersAll, listSkewedWeights()...)
 	lightWinCount := 0
-	for round := range roundCount {
+	for view := range viewCount {
 		lowestRank, winner := uint64(math.MaxUint64), 0
 		for member := 1; member <= f.memberCount; member++ {
-			ticket := f.session.DrawTicket(member, int(StageDealings), round, f.keys[member-1].EncryptionSecret())
+			ticket := f.session.DrawTicket(member, int(StageDealings), view, f.keys[member-1].EncryptionSecret())
 			if rank := f.rankTicket(ticket, member); rank < lowestRank && f.isWinningTicket(ticket, member) {
 				lowestRank, winner = rank, member
 			}
@@ -77,7 +77,7 @@ func TestLowestRankFollowsWeight(t *testing.T) {
 		}
 	}
 	if lightWinCount < 8 || lightWinCount > 34 {
-		t.Errorf("light members won %d of %d rounds, expected about 20", lightWinCount, roundCount)
+		t.Errorf("light members won %d of %d views, expected about 20", lightWinCount, viewCount)
 	}
 }
 

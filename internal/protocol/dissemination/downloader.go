@@ -73,7 +73,7 @@ func (d *downloader) handleStatus(p *peer, claimed dealerSet, status *wire.Deali
 
 func (d *downloader) removeSource(p *peer) {
 	if p.step == sourceRequested {
-		d.releaseRequest(p.request, 0)
+		d.freeRequest(p.request, 0)
 	}
 	d.candidates.remove(p)
 	d.waiting = removeElement(d.waiting, p)
@@ -123,7 +123,7 @@ func (d *downloader) handleReply(p *peer, batch Batch) {
 		d.recordDelivery(p, deliveredCount*d.getBodySize(answered.form))
 	}
 	if p.step == sourceRequested {
-		d.releaseRequest(answered, 0)
+		d.freeRequest(answered, 0)
 	}
 	p.request = nil
 	if answered.hashes != nil {
@@ -186,12 +186,12 @@ func (d *downloader) updatePhase(source *peer) {
 	}
 }
 
-// releaseRequest returns a request's part of the window, and lets other sources be asked for its dealings.
-func (d *downloader) releaseRequest(sent *request, lateCount int) {
-	if sent.isReleased {
+// freeRequest returns a request's part of the window, and lets other sources be asked for its dealings.
+func (d *downloader) freeRequest(sent *request, lateCount int) {
+	if sent.isFreed {
 		return
 	}
-	sent.isReleased = true
+	sent.isFreed = true
 	d.window.usedSize -= sent.size
 	if sent.dealers != nil {
 		d.dealerRequestCount--
@@ -266,7 +266,7 @@ func (d *downloader) checkWaitingSources() {
 		case p.step == sourceBackingOff:
 			d.resumeSource(p)
 		case d.hasTimedOut(p.request, readUntil):
-			d.releaseRequest(p.request, 1)
+			d.freeRequest(p.request, 1)
 			d.startBackoff(p, max(p.penalty+1, maxCrediblePenalty))
 		default:
 			d.timer.ArmBy(d.computeNextTick())
@@ -279,9 +279,9 @@ func (d *downloader) checkWaitingSources() {
 // requests, which then time out.
 func (d *downloader) hedgeOldestRequest(readUntil time.Duration) {
 	for _, p := range d.waiting {
-		if p.step == sourceRequested && !p.request.isReleased {
+		if p.step == sourceRequested && !p.request.isFreed {
 			if d.computeIdleTime(p.request, readUntil) >= d.extendTimeout(hedgeDelay)+d.getExtraTime()/2 {
-				d.releaseRequest(p.request, 1)
+				d.freeRequest(p.request, 1)
 			}
 			return
 		}

@@ -9,7 +9,7 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/wire"
 )
 
-// tickInterval is the time between two rounds of offers, and between two checks of what is in flight.
+// tickInterval is the time between two batches of offers, and between two checks of what is in flight.
 const tickInterval = 40 * time.Millisecond
 
 // peer is the state of one connection.

@@ -65,8 +65,8 @@ type request struct {
 	size    int
 	// isAccepted means that the source has shown that it is running, or cannot show it.
 	isAccepted bool
-	// isReleased means that the request no longer holds its part of the window, and that other sources may be asked.
-	isReleased bool
+	// isFreed means that the request no longer holds its part of the window, and that other sources may be asked.
+	isFreed bool
 }
 
 // candidateList holds the sources that may have something to request.

@@ -76,7 +76,7 @@ func (w *window) getQueueDelay() time.Duration { return w.queueDelays.getRanked(
 // isCongested reports whether this direction of the link limits the transfers.
 func (w *window) isCongested() bool { return w.getQueueDelay() > idleQueueDelay }
 
-// adjust resizes the window after a transfer of size bytes, before those are released. A window's worth of transfers changes
+// adjust resizes the window after a transfer of size bytes, before those leave it. A window's worth of transfers changes
 // the queue by about its distance from the target, and at most halves the window.
 func (w *window) adjust(size int, latency time.Duration) {
 	queueDelay := w.getQueueDelay()
@@ -102,8 +102,8 @@ func (w *window) resize(change int) { w.size = max(w.size+change, w.minSize) }
 
 // computeTransferTimeout returns the time in which a peer answers with size bytes, if neither end has a queue.
 func computeTransferTimeout(size int) time.Duration {
-	slowStartRounds := bits.Len(uint(size / initialCongestionWindow))
-	return responseTimeout + time.Duration(slowStartRounds)*longRoundTrip
+	slowStartRoundTrips := bits.Len(uint(size / initialCongestionWindow))
+	return responseTimeout + time.Duration(slowStartRoundTrips)*longRoundTrip
 }
 
 // interval is a period of monotonic time.

@@ -14,11 +14,11 @@ const (
 	// maxAuxiliaryLinks bounds the outbound links to seeds and to peers that were unreachable.
 	maxAuxiliaryLinks = 1
 	maxInboundLinks   = 23
-	// relayPeerCount links lead to the peers at which the processes of a validator meet. They use free inbound slots.
-	relayPeerCount = 3
+	// rendezvousPeerCount links lead to the peers at which the processes of a validator meet. They use free inbound slots.
+	rendezvousPeerCount = 3
 	// MaxLinkCount bounds the open gossip connections of a node.
 	MaxLinkCount = randomLinkCount + 1 + maxAuxiliaryLinks + maxInboundLinks
-	// maxInboundLinksPerPeer lets an active process, a spare and two processes in standby meet at their relay peers.
+	// maxInboundLinksPerPeer lets an active process, a spare and two processes in standby meet at their rendezvous peers.
 	maxInboundLinksPerPeer = 4
 	// maxInboundLinksPerProcess leaves a slot for a redial beside a link whose failure this end has not noticed.
 	maxInboundLinksPerProcess = 2
@@ -150,7 +150,7 @@ const (
 
 // Probes.
 const (
-	// maxProbesPerLink covers two standby rounds, a reachability check and all candidate addresses at once.
+	// maxProbesPerLink covers two probe cycles, a reachability check and all candidate addresses at once.
 	// A probe ends with its link, so no pool is shared between validators.
 	maxProbesPerLink = 3 + addressvote.MaxCandidateCount
 	// paddingSize makes a frame exceed the payload of a 1,500-byte packet.

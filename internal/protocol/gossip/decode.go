@@ -46,7 +46,7 @@ func DecodeMessage(payload []byte) (*Message, error) {
 		if options.Port > math.MaxUint16 {
 			d.setError(fmt.Errorf("gossip field probe_options.port is %d, limit %d", options.Port, math.MaxUint16))
 		}
-		message.ProbeRequest = standby.Request{Challenge: frame.ProbeRequest, Port: uint16(options.Port), IsFullSize: options.IsFullSize, AllowsRelay: options.AllowsRelay}
+		message.ProbeRequest = standby.Request{Challenge: frame.ProbeRequest, Port: uint16(options.Port), IsFullSize: options.IsFullSize, AllowsForwarding: options.AllowsForwarding}
 		message.ProbeRequest.AddressNumber = options.AddressNumber
 		message.ProbeRequest.IP = d.decodeIP("probe_options.ip", options.Ip)
 	}
@@ -96,7 +96,7 @@ func (d *decoder) decodeProof(encoded *wire.GossipProof) *standby.Proof {
 	if encoded == nil {
 		return nil
 	}
-	proof := &standby.Proof{Challenge: encoded.Challenge, IsRelayed: encoded.IsRelayed}
+	proof := &standby.Proof{Challenge: encoded.Challenge, IsForwarded: encoded.IsForwarded}
 	d.copyBytes("proof.nonce", proof.Nonce[:], encoded.Nonce)
 	d.copyBytes("proof.signature", proof.Signature[:], encoded.Signature)
 	if status := encoded.Status; status != nil {

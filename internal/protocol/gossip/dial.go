@@ -18,7 +18,7 @@ const (
 	purposeParent
 	purposeSeed
 	purposeRedial
-	purposeRelay
+	purposeRendezvous
 	purposeSample
 )
 
@@ -56,8 +56,8 @@ type dialer struct {
 	// redialQueue holds the last peers whose dial or link failed, oldest first. Both sides of a long partition refill
 	// their links internally, so these redials are what joins them again. An eviction adds random peers.
 	redialQueue []chain.ValidatorID
-	// Each of relayPeers is dialed once per tick, as soon as its record is known. undialedRelayPeers wait for that.
-	relayPeers, undialedRelayPeers []chain.ValidatorID
+	// Each of rendezvousPeers is dialed once per tick, as soon as its record is known. undialedRendezvousPeers wait for that.
+	rendezvousPeers, undialedRendezvousPeers []chain.ValidatorID
 }
 
 func (d *dialer) initialize() {
@@ -137,7 +137,7 @@ func (d *dialer) markOptionalLinks() {
 		}
 	}
 	for _, l := range d.links.open {
-		l.isOptional = l.IsOutbound && l != required && l.purpose != purposeRelay && (required != nil || l.purpose == purposeSample)
+		l.isOptional = l.IsOutbound && l != required && l.purpose != purposeRendezvous && (required != nil || l.purpose == purposeSample)
 	}
 }
 
@@ -175,36 +175,36 @@ func (d *dialer) closeSurplusLinks() {
 	d.closeOldestLinks(maxAuxiliaryLinks, purposeSeed, purposeRedial)
 	d.closeOldestLinks(1, purposeSample)
 	d.closeOldestLinks(0, purposeParent)
-	for _, l := range d.links.listOutboundLinks(purposeRelay) {
+	for _, l := range d.links.listOutboundLinks(purposeRendezvous) {
 		switch {
 		case len(d.table.Registry()) <= assignedPeerCount && len(d.links.listOutboundLinks(purposeRandom)) < randomLinkCount:
 			l.purpose = purposeRandom // a small network has few other peers
-		case !slices.Contains(d.relayPeers, l.Peer):
+		case !slices.Contains(d.rendezvousPeers, l.Peer):
 			d.links.closeLink(l)
 		}
 	}
-	d.closeOldestLinks(maxInboundLinks-d.links.countLinks(func(l *link) bool { return !l.IsOutbound }), purposeRelay, purposeSample)
+	d.closeOldestLinks(maxInboundLinks-d.links.countLinks(func(l *link) bool { return !l.IsOutbound }), purposeRendezvous, purposeSample)
 }
 
-func (d *dialer) setRelayPeers(peers []chain.ValidatorID) {
-	if !slices.Equal(peers, d.relayPeers) {
-		d.relayPeers = peers
-		d.undialedRelayPeers = peers
+func (d *dialer) setRendezvousPeers(peers []chain.ValidatorID) {
+	if !slices.Equal(peers, d.rendezvousPeers) {
+		d.rendezvousPeers = peers
+		d.undialedRendezvousPeers = peers
 		d.closeSurplusLinks()
 	}
 }
 
-func (d *dialer) isDialingRelayPeer(peer chain.ValidatorID) bool {
+func (d *dialer) isDialingRendezvousPeer(peer chain.ValidatorID) bool {
 	_, isPending := d.pending[peer]
-	return isPending || slices.Contains(d.undialedRelayPeers, peer)
+	return isPending || slices.Contains(d.undialedRendezvousPeers, peer)
 }
 
-func (d *dialer) dialRelayPeers() {
-	for _, peer := range takeValue(&d.undialedRelayPeers) {
+func (d *dialer) dialRendezvousPeers() {
+	for _, peer := range takeValue(&d.undialedRendezvousPeers) {
 		if d.table.Get(peer) == nil {
-			d.undialedRelayPeers = append(d.undialedRelayPeers, peer)
+			d.undialedRendezvousPeers = append(d.undialedRendezvousPeers, peer)
 		} else if d.hasDialSlot(peer) && d.links.findResponsiveLink(peer) == nil { // Standby depends on these, so no refusal delays them.
-			d.startDialAt(peer, d.listAddresses(peer), purposeRelay)
+			d.startDialAt(peer, d.listAddresses(peer), purposeRendezvous)
 		}
 	}
 }
@@ -413,7 +413,7 @@ func (d *dialer) runTick() {
 		d.resumeDialing()
 		return
 	}
-	d.undialedRelayPeers = d.relayPeers
+	d.undialedRendezvousPeers = d.rendezvousPeers
 	hasFailed := takeValue(&d.hasFailed)
 	if !d.needsLinks() || (len(d.redialQueue) == 0 && !hasFailed) {
 		d.failureCount = 0
@@ -435,7 +435,7 @@ func (d *dialer) runTick() {
 func (d *dialer) dialSample() {
 	inboundCount := d.links.countLinks(func(l *link) bool { return !l.IsOutbound })
 	assignedCount := d.links.countLinks(func(l *link) bool { return !l.IsOutbound && isAssigned(l.Peer, d.self, len(d.table.Registry())) })
-	isUnreachable := inboundCount == 0 && len(d.relayPeers) > 0
+	isUnreachable := inboundCount == 0 && len(d.rendezvousPeers) > 0
 	if d.clock.now < d.sampleAt || d.countMissingRandomLinks() > 0 || (!isUnreachable && assignedCount < maxInboundLinks) {
 		return
 	}

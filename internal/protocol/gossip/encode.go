@@ -69,7 +69,7 @@ func encodeSingleFields(frame *wire.GossipFrame, message *Message) (err error) {
 	frame.TopicPayload = message.TopicPayload
 	if request := message.ProbeRequest; request != (standby.Request{Challenge: request.Challenge}) {
 		frame.ProbeOptions = &wire.GossipProbeOptions{
-			Ip: request.IP.AsSlice(), Port: uint32(request.Port), AddressNumber: request.AddressNumber, IsFullSize: request.IsFullSize, AllowsRelay: request.AllowsRelay,
+			Ip: request.IP.AsSlice(), Port: uint32(request.Port), AddressNumber: request.AddressNumber, IsFullSize: request.IsFullSize, AllowsForwarding: request.AllowsForwarding,
 		}
 	}
 	if message.IsPadded {
@@ -92,7 +92,7 @@ func encodeProof(proof *standby.Proof) *wire.GossipProof {
 	if proof == nil {
 		return nil
 	}
-	encoded := &wire.GossipProof{Challenge: proof.Challenge, Nonce: proof.Nonce[:], Signature: proof.Signature[:], IsRelayed: proof.IsRelayed}
+	encoded := &wire.GossipProof{Challenge: proof.Challenge, Nonce: proof.Nonce[:], Signature: proof.Signature[:], IsForwarded: proof.IsForwarded}
 	if status := proof.Status; status != nil {
 		encoded.Status = &wire.GossipProcessStatus{
 			HasFailedDisk: status.HasFailedDisk, IsVoting: status.IsVoting, AnnouncedEpoch: status.AnnouncedEpoch,

@@ -80,7 +80,7 @@ func (f *fetcher) handleTimeouts() {
 	}
 	f.sources = slices.DeleteFunc(f.sources, func(s *fetchSource) bool { return s.countOffers() == 0 })
 	if len(f.sources) == 0 {
-		f.lastRequests = nil // releases the memory of a catch-up
+		f.lastRequests = nil // frees the memory of a catch-up
 	}
 }
 

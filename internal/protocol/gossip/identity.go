@@ -54,7 +54,7 @@ func (i *identity) initialize(config MachineConfig, seeds []chain.ValidatorID) (
 		Key: config.Key, Nonce: config.Nonce, Rules: config.Rules, Random: i.random, Host: i, Addresses: addresses, OwnRecord: config.StoredOwn,
 		History: config.History, IsHistoryUnsynced: config.IsHistoryUnsynced, GetActivity: config.GetActivity,
 	})
-	i.selectRelayPeers()
+	i.selectRendezvousPeers()
 	return err
 }
 
@@ -71,7 +71,7 @@ func (i *identity) takeEffects() IdentityEffects { return takeValue(&i.effects) 
 func (i *identity) runTimers() {
 	if i.detector.Deadline.IsDue(i.clock.now) {
 		i.detector.Deadline.Stop()
-		i.selectRelayPeers()
+		i.selectRendezvousPeers()
 		i.detector.Advance(i.clock.instant)
 		if i.tracker != nil && !i.detector.CanPublish() {
 			i.tracker.Deadline.ArmBy(i.clock.now) // the tracker then waits for the takeover
@@ -88,24 +88,24 @@ func (i *identity) runTimers() {
 }
 
 func (i *identity) runTick() {
-	i.selectRelayPeers()
+	i.selectRendezvousPeers()
 	i.detector.HandleTick(i.clock.instant)
 }
 
-// selectRelayPeers derives them from the hash of the highest own record, which no other validator controls, or else
+// selectRendezvousPeers derives them from the hash of the highest own record, which no other validator controls, or else
 // from the validator's ID.
-func (i *identity) selectRelayPeers() {
+func (i *identity) selectRendezvousPeers() {
 	var peers []chain.ValidatorID
-	if i.detector.NeedsRelayPeers(i.clock.instant) {
+	if i.detector.NeedsRendezvousPeers(i.clock.instant) {
 		registry := i.table.Registry()
 		hash := cmp.Or(i.GetHighestRecord().Stamp().HashPrefix, addresstable.Key(i.self))
-		for offset := 0; offset < len(registry) && len(peers) < relayPeerCount; offset++ {
+		for offset := 0; offset < len(registry) && len(peers) < rendezvousPeerCount; offset++ {
 			if peer := registry[(hash+uint64(offset))%uint64(len(registry))]; peer != i.self {
 				peers = append(peers, peer)
 			}
 		}
 	}
-	i.dialer.setRelayPeers(peers)
+	i.dialer.setRendezvousPeers(peers)
 }
 
 func (i *identity) getNextDeadline() timing.Deadline {
@@ -189,7 +189,7 @@ func (i *identity) checkReachability(peerCount int, addressNumber uint32) {
 }
 
 // drawPeers prefers peers that this node chose, since malicious validators can hold most inbound links. The first one
-// is drawn from all links, so that a few silent outbound peers cannot block every round.
+// is drawn from all links, so that a few silent outbound peers cannot block every probe cycle.
 func (i *identity) drawPeers(count int, isEligible func(*link) bool) (peers []chain.ValidatorID) {
 	links := i.links.filterLinks(func(l *link) bool { return isEligible(l) && i.links.findResponsiveLink(l.Peer) == l })
 	i.random.Shuffle(len(links), func(a, b int) { links[a], links[b] = links[b], links[a] })
@@ -220,12 +220,12 @@ func (i *identity) HasInboundLink() bool {
 	return i.links.hasLink(func(l *link) bool { return !l.IsOutbound && !l.isUnresponsive })
 }
 
-func (i *identity) ListRelayPeers() (linked []chain.ValidatorID, isDialing bool) {
-	for _, peer := range i.dialer.relayPeers {
+func (i *identity) ListRendezvousPeers() (linked []chain.ValidatorID, isDialing bool) {
+	for _, peer := range i.dialer.rendezvousPeers {
 		if i.links.findResponsiveLink(peer) != nil {
 			linked = append(linked, peer)
 		} else {
-			isDialing = isDialing || i.dialer.isDialingRelayPeer(peer)
+			isDialing = isDialing || i.dialer.isDialingRendezvousPeer(peer)
 		}
 	}
 	return linked, isDialing

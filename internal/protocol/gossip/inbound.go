@@ -43,9 +43,9 @@ func (p *inboundPolicy) admitLink(opened *link) {
 	case len(fromProcess) > maxInboundLinksPerProcess:
 		p.links.closeLink(fromProcess[len(fromProcess)-2])
 	case len(fromPeer) > maxInboundLinksPerPeer:
-		// The oldest stays, so that one of many instances keeps a link for a whole probe round.
+		// The oldest stays, so that one of many instances keeps a link for a whole probe cycle.
 		p.links.closeLink(fromPeer[len(fromPeer)-2])
-	case len(inbound)+len(p.links.listOutboundLinks(purposeRelay, purposeSample)) > maxInboundLinks:
+	case len(inbound)+len(p.links.listOutboundLinks(purposeRendezvous, purposeSample)) > maxInboundLinks:
 		evicted := p.selectEvictedLink(opened, inbound)
 		p.sendReferrals(evicted)
 		p.links.closeLink(evicted)

@@ -123,7 +123,7 @@ func NewMachine(now timing.Instant, config MachineConfig) (*Machine, error) {
 	m.seeds.initialize(self, config.Seeds)
 	m.syncer.initialize(config.Advertise.AutoPort != 0)
 	m.timerTasks = []timerTask{
-		{&m.records.releaseDeadline, m.records.releaseDeferredRecords},
+		{&m.records.flushDeadline, m.records.flushDeferredRecords},
 		{&m.syncer.fetcher.deadline, m.syncer.fetcher.handleTimeouts},
 		{&m.certificates.fetcher.deadline, m.certificates.fetcher.handleTimeouts},
 		{&m.spreader.pushDeadline, m.spreader.pushQueuedRecords},
@@ -132,7 +132,7 @@ func NewMachine(now timing.Instant, config MachineConfig) (*Machine, error) {
 		{&m.spreader.announceDeadline, m.spreader.announceChanges},
 		{&m.syncer.replyDeadline, m.syncer.checkLiveness},
 		{&m.syncer.tickDeadline, m.runTick},
-		{&m.probes.relayDeadline, m.probes.expireRelays},
+		{&m.probes.challengeDeadline, m.probes.expireChallenges},
 		{&m.filler.deadline, m.filler.sendRequests},
 		{&m.seeds.deadline, m.seeds.dialSeeds},
 		{&m.dialer.hedgeDeadline, m.dialer.resumeDialing},
@@ -157,7 +157,7 @@ func (m *Machine) FinishStep() Output {
 			task.run()
 		}
 	}
-	m.dialer.dialRelayPeers()
+	m.dialer.dialRendezvousPeers()
 	m.dialer.markOptionalLinks()
 	m.filler.sendRequests()
 	m.tree.sendStatusChanges(m.filler.isFilling())
@@ -201,8 +201,10 @@ func (m *Machine) IsStandby() bool { return m.identity.detector.IsStandby() }
 // IsUndecided reports whether Publish would return [standby.ErrContested].
 func (m *Machine) IsUndecided() bool { return m.identity.detector.IsUndecided() }
 
-// GetTenureView returns when this data directory was the validator's active one.
-func (m *Machine) GetTenureView() standby.TenureView { return m.identity.detector.GetTenureView() }
+// GetTenureSnapshot returns when this data directory was the validator's active one.
+func (m *Machine) GetTenureSnapshot() standby.TenureSnapshot {
+	return m.identity.detector.GetTenureSnapshot()
+}
 
 // ConfirmTakeover takes over at once. This data directory then votes only in later ceremonies.
 func (m *Machine) ConfirmTakeover() { m.identity.detector.ConfirmTakeover(m.clock.instant) }

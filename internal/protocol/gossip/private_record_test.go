@@ -14,7 +14,7 @@ func signPrivateRecord() *addresstable.Entry {
 	return gossiptest.Rules.Sign(transporttest.DeriveKey(2), 5, []string{"10.9.0.1:7400"})
 }
 
-func TestRelayedPrivateRecordIsSkipped(t *testing.T) {
+func TestPropagatedPrivateRecordIsSkipped(t *testing.T) {
 	public := gossiptest.SignRecord(3, 1)
 	output := deliverMessage(t, newLinkedMachine(t), 1, &Message{Fetched: []*addresstable.Entry{signPrivateRecord(), public}})
 	if len(output.ClosedLinks) != 0 || len(output.Received) != 1 || output.Received[0] != public || output.Cost < signatureCost {

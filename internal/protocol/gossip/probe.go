@@ -12,10 +12,10 @@ import (
 )
 
 const (
-	// A relayed challenge is awaited for minRelayTimeout. If nobody has answered at the addresses, it is awaited until relayTimeout
-	// after the request, so that the reply still falls into the requester's round.
-	relayTimeout    = 9500 * time.Millisecond
-	minRelayTimeout = 1500 * time.Millisecond
+	// A forwarded challenge is awaited for minForwardTimeout. If nobody has answered at the addresses, it is awaited until forwardTimeout
+	// after the request, so that the reply still falls into the requester's probe cycle.
+	forwardTimeout    = 9500 * time.Millisecond
+	minForwardTimeout = 1500 * time.Millisecond
 	// duplicateChallenge is the challenge of notifyDuplicates. Nobody reads its proof.
 	duplicateChallenge = 1
 )
@@ -28,29 +28,29 @@ type probeServer struct {
 	links   *linkSet
 	records *recordFilter
 	// started holds the probes of the current step.
-	started       []Probe
-	relays        []*relay
-	relayDeadline timing.Deadline
+	started           []Probe
+	challenges        []*forwardedChallenge
+	challengeDeadline timing.Deadline
 }
 
 // probeState is the probeServer's state of one link.
 type probeState struct {
-	// probeCount is the number of running probes and relays that the peer requested on the link.
+	// probeCount is the number of running probes and forwarded challenges that the peer requested on the link.
 	probeCount int
 	// hasFailed means that the link has closed without an eviction by either end.
 	hasFailed bool
 }
 
-// relay is a probe that found no other active process, and whose challenge was sent to the remaining processes of the
+// forwardedChallenge is a probe that found no other active process, and whose challenge was sent to the remaining processes of the
 // requester's validator. The first proof of an active one ends it.
-type relay struct {
+type forwardedChallenge struct {
 	requester *link
 	challenge uint64
 	// pending holds the links on which no proof has arrived.
 	pending []*link
-	// dialed is the proof of the process at the addresses, and relayed the last one from a link. Either may be nil.
-	dialed, relayed *standby.Proof
-	expiresAt       time.Duration
+	// dialed is the proof of the process at the addresses, and forwarded the last one from a link. Either may be nil.
+	dialed, forwarded *standby.Proof
+	expiresAt         time.Duration
 }
 
 func (s *probeServer) takeProbes() []Probe { return takeValue(&s.started) }
@@ -66,13 +66,15 @@ func (s *probeServer) receiveMessage(l *link, message *Message) {
 }
 
 func (s *probeServer) receiveProof(l *link, proof standby.Proof) {
-	index := slices.IndexFunc(s.relays, func(r *relay) bool { return r.challenge == proof.Challenge && slices.Contains(r.pending, l) })
+	index := slices.IndexFunc(s.challenges, func(r *forwardedChallenge) bool {
+		return r.challenge == proof.Challenge && slices.Contains(r.pending, l)
+	})
 	if index < 0 {
 		return
 	}
-	r := s.relays[index]
-	proof.IsRelayed = true
-	r.relayed = &proof
+	r := s.challenges[index]
+	proof.IsForwarded = true
+	r.forwarded = &proof
 	r.pending = slices.DeleteFunc(r.pending, func(other *link) bool { return other == l })
 	if len(r.pending) > 0 {
 		l.cost += signatureCost
@@ -80,24 +82,24 @@ func (s *probeServer) receiveProof(l *link, proof standby.Proof) {
 			return
 		}
 	}
-	s.removeRelay(r)
+	s.removeChallenge(r)
 	s.sendReply(r)
 }
 
-func (s *probeServer) removeRelay(removed *relay) {
+func (s *probeServer) removeChallenge(removed *forwardedChallenge) {
 	removed.requester.probeCount--
-	s.relays = slices.DeleteFunc(s.relays, func(r *relay) bool { return r == removed })
+	s.challenges = slices.DeleteFunc(s.challenges, func(r *forwardedChallenge) bool { return r == removed })
 }
 
-// expireRelays reports the result if a process has not answered on its link, which outlasts it if it hangs, or fails meanwhile.
+// expireChallenges reports the result if a process has not answered on its link, which outlasts it if it hangs, or fails meanwhile.
 // After an eviction of that link, "nobody answered" could be false.
-func (s *probeServer) expireRelays() {
-	for _, r := range slices.Clone(s.relays) {
+func (s *probeServer) expireChallenges() {
+	for _, r := range slices.Clone(s.challenges) {
 		if s.clock.now < r.expiresAt {
-			s.relayDeadline.ArmBy(r.expiresAt)
+			s.challengeDeadline.ArmBy(r.expiresAt)
 			continue
 		}
-		s.removeRelay(r)
+		s.removeChallenge(r)
 		if r.dialed != nil || !slices.ContainsFunc(r.pending, func(l *link) bool { return l.isClosed && !l.hasFailed }) {
 			s.sendReply(r)
 		}
@@ -108,15 +110,15 @@ func (s *probeServer) expireRelays() {
 // other. On copies of one disk they may have no other reason to.
 func (s *probeServer) notifyDuplicates() {
 	for _, l := range s.links.open {
-		if !l.isUnresponsive && !s.hasPendingRelay(l) && len(s.listOtherProcesses(l)) > 0 {
+		if !l.isUnresponsive && !s.hasPendingChallenge(l) && len(s.listOtherProcesses(l)) > 0 {
 			s.links.composeMessage(l).Challenge = duplicateChallenge
 		}
 	}
 }
 
-// hasPendingRelay reports whether a further challenge on l could replace one whose proof is awaited.
-func (s *probeServer) hasPendingRelay(l *link) bool {
-	return slices.ContainsFunc(s.relays, func(r *relay) bool { return slices.Contains(r.pending, l) })
+// hasPendingChallenge reports whether a further challenge on l could replace one whose proof is awaited.
+func (s *probeServer) hasPendingChallenge(l *link) bool {
+	return slices.ContainsFunc(s.challenges, func(r *forwardedChallenge) bool { return slices.Contains(r.pending, l) })
 }
 
 // listOtherProcesses returns the newest responsive link to each other process of l's validator.
@@ -155,30 +157,30 @@ func (s *probeServer) finishProbe(probe Probe, proof *standby.Proof) {
 	}
 }
 
-// sendResult relays the challenge also if the requester itself has answered: a process that nobody dials may be active too.
+// sendResult forwards the challenge also if the requester itself has answered: a process that nobody dials may be active too.
 func (s *probeServer) sendResult(requester *link, probe Probe, proof *standby.Proof) {
-	r := &relay{requester: requester, challenge: probe.Request.Challenge, dialed: proof}
-	if probe.Request.AllowsRelay {
+	r := &forwardedChallenge{requester: requester, challenge: probe.Request.Challenge, dialed: proof}
+	if probe.Request.AllowsForwarding {
 		r.pending = slices.DeleteFunc(s.listOtherProcesses(requester), func(l *link) bool { return proof != nil && l.Nonce == proof.Nonce })
 	}
 	if len(r.pending) == 0 || (proof != nil && proof.Nonce != requester.Nonce && proof.IsActive(s.rules, requester.Peer)) {
 		s.sendReply(r)
 		return
 	}
-	r.expiresAt = s.clock.now + minRelayTimeout
+	r.expiresAt = s.clock.now + minForwardTimeout
 	if proof == nil {
-		r.expiresAt = max(r.expiresAt, probe.requestedAt+relayTimeout)
+		r.expiresAt = max(r.expiresAt, probe.requestedAt+forwardTimeout)
 	}
 	r.expiresAt += LagFactor * s.clock.lag
-	s.relays = append(s.relays, r)
-	s.relayDeadline.ArmBy(r.expiresAt)
+	s.challenges = append(s.challenges, r)
+	s.challengeDeadline.ArmBy(r.expiresAt)
 	requester.probeCount++
 	for _, other := range r.pending {
 		s.links.composeMessage(other).Challenge = r.challenge
 	}
 }
 
-func (s *probeServer) sendReply(r *relay) {
+func (s *probeServer) sendReply(r *forwardedChallenge) {
 	if r.requester.isClosed {
 		return
 	}
@@ -186,12 +188,12 @@ func (s *probeServer) sendReply(r *relay) {
 	if message.Proof != nil {
 		message = s.links.startMessage(r.requester) // a message holds one reply
 	}
-	message.Proof = cmp.Or(r.dialed, r.relayed, &standby.Proof{Challenge: r.challenge})
+	message.Proof = cmp.Or(r.dialed, r.forwarded, &standby.Proof{Challenge: r.challenge})
 	if r.dialed != nil {
-		message.OtherProof = r.relayed
+		message.OtherProof = r.forwarded
 	}
 	// The requester may lack the record of the process that has answered.
-	hasOtherProcess := r.relayed != nil || (r.dialed != nil && r.dialed.Nonce != r.requester.Nonce)
+	hasOtherProcess := r.forwarded != nil || (r.dialed != nil && r.dialed.Nonce != r.requester.Nonce)
 	if record := s.records.getHighestRecord(r.requester.Peer); record != nil && hasOtherProcess {
 		message.Pushed = append(message.Pushed, record)
 	}

@@ -9,8 +9,8 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/require"
 )
 
-// A round without any reply does not count towards a takeover, which then misses its 30 s.
-func TestUnansweredRelayIsReportedUnlessItsLinkWasEvicted(t *testing.T) {
+// A probe cycle without any reply does not count towards a takeover, which then misses its 30 s.
+func TestUnansweredChallengeIsReportedUnlessItsLinkWasEvicted(t *testing.T) {
 	const requesterLink, otherLink LinkID = 2, 3
 	for name, test := range map[string]struct {
 		endLink      func(*Machine)
@@ -28,10 +28,10 @@ func TestUnansweredRelayIsReportedUnlessItsLinkWasEvicted(t *testing.T) {
 			require.NoError(t, machine.HandleLinkOpened(LinkInfo{ID: id, Peer: gossiptest.IDs[2], Nonce: standby.Nonce{byte(id)}}, &Message{}))
 			machine.FinishStep()
 		}
-		deliverMessage(t, machine, requesterLink, &Message{ProbeRequest: standby.Request{Challenge: 7, AllowsRelay: true}})
+		deliverMessage(t, machine, requesterLink, &Message{ProbeRequest: standby.Request{Challenge: 7, AllowsForwarding: true}})
 		test.endLink(machine)
 		machine.FinishStep()
-		machine.BeginStep(testTime.Add(relayTimeout))
+		machine.BeginStep(testTime.Add(forwardTimeout))
 		hasReply := slices.ContainsFunc(machine.FinishStep().Messages, func(sent Envelope) bool {
 			return sent.Link == requesterLink && sent.Message.Proof != nil && sent.Message.Proof.Challenge == 7
 		})

@@ -89,9 +89,9 @@ type recordFilter struct {
 	verify   func(*addresstable.Entry) error
 	onChange func(change)
 
-	limits          map[chain.ValidatorID]*changeLimit
-	waiting         []*changeLimit // the limits with a deferred record
-	releaseDeadline timing.Deadline
+	limits        map[chain.ValidatorID]*changeLimit
+	waiting       []*changeLimit // the limits with a deferred record
+	flushDeadline timing.Deadline
 }
 
 func (f *recordFilter) setRegistry(registry addresstable.Registry) { f.table.SetRegistry(registry) }
@@ -123,7 +123,7 @@ func (f *recordFilter) verifyNewRecords(l *link, entries []*addresstable.Entry, 
 		}
 		f.tree.observeDelivery(l, arrival)
 		f.admitChange(change{entry: entry, source: l.ID, arrival: arrival})
-		// Only deferred records cost, so that relaying those of malicious validators exhausts no honest peer's budget.
+		// Only deferred records cost, so that propagating those of malicious validators exhausts no honest peer's budget.
 		if f.table.Get(entry.Validator) != entry {
 			l.cost += signatureCost
 		}
@@ -169,12 +169,12 @@ func (f *recordFilter) admitChange(c change) {
 			return
 		}
 		f.waiting = append(f.waiting, limit)
-		f.releaseDeadline.ArmBy(f.clock.now + changeInterval)
+		f.flushDeadline.ArmBy(f.clock.now + changeInterval)
 	}
 	limit.deferred = c
 }
 
-func (f *recordFilter) releaseDeferredRecords() {
+func (f *recordFilter) flushDeferredRecords() {
 	for _, limit := range f.waiting {
 		if limit.bucket.hasToken(f.clock.now, changeInterval, changeBurst) {
 			limit.bucket.takeToken(f.clock.now, changeInterval)
@@ -184,7 +184,7 @@ func (f *recordFilter) releaseDeferredRecords() {
 	}
 	f.waiting = slices.DeleteFunc(f.waiting, func(limit *changeLimit) bool { return limit.deferred.entry == nil })
 	if len(f.waiting) > 0 {
-		f.releaseDeadline.ArmBy(f.clock.now + changeInterval)
+		f.flushDeadline.ArmBy(f.clock.now + changeInterval)
 	}
 }
 

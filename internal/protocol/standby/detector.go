@@ -33,17 +33,17 @@ import (
 )
 
 const (
-	// PeerCount is the number of random peers that a round asks. An active process asks one: missing a rival once does no harm.
+	// PeerCount is the number of random peers that a cycle asks. An active process asks one: missing a rival once does no harm.
 	PeerCount = 3
 
-	roundInterval = 4 * time.Second
-	// routineInterval is that of the rounds of an active process that knows of no rival.
+	cycleInterval = 4 * time.Second
+	// routineInterval is that of the cycles of an active process that knows of no rival.
 	routineInterval = 30 * time.Second
 	// suspicionDuration is how long a process keeps looking for another after a sign of one.
 	suspicionDuration = 2 * time.Minute
-	// A round waits up to relayLinkTimeout for the dials of the relay peers, except in standby, where another round follows anyway.
-	relayLinkTimeout  = 3 * time.Second
-	relayPollInterval = 50 * time.Millisecond
+	// A cycle waits up to rendezvousLinkTimeout for the dials of the rendezvous peers, except in standby, where another cycle follows anyway.
+	rendezvousLinkTimeout  = 3 * time.Second
+	rendezvousPollInterval = 50 * time.Millisecond
 	// The backoff limits the records of two active processes that cannot find each other.
 	initialSupersedeBackoff = 2 * time.Second
 	maxSupersedeBackoff     = 10 * time.Minute
@@ -62,9 +62,9 @@ type Host interface {
 	HasInboundLink() bool
 	// DrawPeers returns up to count linked peers.
 	DrawPeers(count int) []chain.ValidatorID
-	// ListRelayPeers returns the linked ones of the peers that every holder of the highest record selects, and whether another one
-	// is still to be dialed. The host selects and dials them while [Detector.NeedsRelayPeers] is true.
-	ListRelayPeers() (linked []chain.ValidatorID, isDialing bool)
+	// ListRendezvousPeers returns the linked ones of the peers that every holder of the highest record selects, and whether another one
+	// is still to be dialed. The host selects and dials them while [Detector.NeedsRendezvousPeers] is true.
+	ListRendezvousPeers() (linked []chain.ValidatorID, isDialing bool)
 	// SendRequest does nothing without a link to peer.
 	SendRequest(peer chain.ValidatorID, request Request)
 	StartDirectProbe(challenge uint64, address string)
@@ -112,7 +112,7 @@ type Detector struct {
 
 	config  Config
 	state   state
-	history TenureView
+	history TenureSnapshot
 	// addresses are those that the operator has chosen, if any. Only they are signed without a probe.
 	addresses []string
 	own       *addresstable.Entry
@@ -128,25 +128,25 @@ type Detector struct {
 	nextSupersedeAt time.Duration
 }
 
-// search is the schedule of the rounds that look for rivals.
+// search is the schedule of the cycles that look for rivals.
 type search struct {
-	// round is nil unless one runs. progress was this process's at its start.
-	round    *round
+	// cycle is nil unless one runs. progress was this process's at its start.
+	cycle    *cycle
 	progress Progress
-	// hasRelayPeers means that the round also finds a rival that nobody can dial.
-	hasRelayPeers bool
-	// isReachable means that all peers of a round have reached this process since its last inbound link closed.
+	// hasRendezvousPeers means that the cycle also finds a rival that nobody can dial.
+	hasRendezvousPeers bool
+	// isReachable means that all peers of a cycle have reached this process since its last inbound link closed.
 	isReachable bool
 
-	nextRoundAt, suspectedUntil time.Duration
-	relayLinkDeadline           timing.Deadline
+	nextCycleAt, suspectedUntil time.Duration
+	rendezvousLinkDeadline      timing.Deadline
 }
 
 // NewDetector returns a detector in standby unless the directory is new, or was active and its record is not contested.
 func NewDetector(now timing.Instant, config Config) (*Detector, error) {
 	d := &Detector{config: config, addresses: config.Addresses, own: config.OwnRecord}
 	d.Prober = Prober{config: &d.config, deadline: &d.Deadline}
-	d.history = TenureView{Latest: &config.History, Synced: &config.History}
+	d.history = TenureSnapshot{Latest: &config.History, Synced: &config.History}
 	if config.IsHistoryUnsynced {
 		d.history.Synced = &History{}
 		config.Host.StoreHistory(d.history.Latest)
@@ -157,7 +157,7 @@ func NewDetector(now timing.Instant, config Config) (*Detector, error) {
 		d.state = stateLookup
 	case config.History.isActive() && !d.isContested():
 		d.state = stateActive
-		d.search.nextRoundAt = now.Monotonic + roundInterval
+		d.search.nextCycleAt = now.Monotonic + cycleInterval
 	default:
 		d.endPeriod(now, config.Host.GetHighestRecord().Stamp().Version)
 		d.enterState(stateStandby)
@@ -173,8 +173,8 @@ func (d *Detector) IsStandby() bool {
 	return d.state == stateProbing || d.state == stateStandby || d.state == stateTakingOver
 }
 
-// GetTenureView returns the History of this data directory.
-func (d *Detector) GetTenureView() TenureView { return d.history }
+// GetTenureSnapshot returns the History of this data directory.
+func (d *Detector) GetTenureSnapshot() TenureSnapshot { return d.history }
 
 // NeedsLookup reports whether the host must ask its peers for this validator's record. That ends with a change of the highest
 // record, or with HandleEmptyLookup.
@@ -189,7 +189,7 @@ func (d *Detector) HandleEmptyLookup(now timing.Instant) {
 	}
 	d.storeHistory(history)
 	d.state = stateActive
-	d.search.nextRoundAt = now.Monotonic + roundInterval
+	d.search.nextCycleAt = now.Monotonic + cycleInterval
 	if d.own != nil {
 		_ = d.signRecord(d.own.Addresses, computeClockVersion(now.Wall)) // that version is below the maximum
 	}
@@ -226,9 +226,9 @@ func (d *Detector) HandleRecordChange(now timing.Instant) {
 		d.enterState(stateStandby)
 	default:
 		d.claimedAt = now.Wall
-		d.watch.emptyRoundCount = 0
+		d.watch.emptyCycleCount = 0
 	}
-	d.Deadline.ArmBy(0) // the record selects the relay peers
+	d.Deadline.ArmBy(0) // the record selects the rendezvous peers
 }
 
 // HandleCommitted reports that a history which was passed to [Host.StoreHistory] is synced.
@@ -251,18 +251,18 @@ func (d *Detector) HandleTick(now timing.Instant) {
 	if d.config.Host.HasInboundLink() {
 		d.search.isReachable = false
 	}
-	if d.needsRounds(now) {
-		d.Deadline.ArmBy(d.search.nextRoundAt)
+	if d.needsCycles(now) {
+		d.Deadline.ArmBy(d.search.nextCycleAt)
 	}
 }
 
 // AnswerChallenge signs a proof. A challenge that this process has not sent is a sign of another process. Any peer can send
-// one, so only the first in a suspicionDuration starts a round early.
+// one, so only the first in a suspicionDuration starts a cycle early.
 func (d *Detector) AnswerChallenge(now timing.Instant, challenge uint64) *Proof {
-	isForeign := d.Prober.findRound(challenge) == nil
+	isForeign := d.Prober.findCycle(challenge) == nil
 	if isForeign {
 		if now.Monotonic >= d.search.suspectedUntil && d.state == stateActive {
-			d.search.nextRoundAt = 0
+			d.search.nextCycleAt = 0
 			d.Deadline.ArmBy(0)
 		}
 		d.search.suspectedUntil = now.Monotonic + suspicionDuration
@@ -281,8 +281,8 @@ func (d *Detector) AnswerChallenge(now timing.Instant, challenge uint64) *Proof 
 	return proof
 }
 
-// NeedsRelayPeers reports whether this process looks for another one, or another one could not find it by a dial.
-func (d *Detector) NeedsRelayPeers(now timing.Instant) bool {
+// NeedsRendezvousPeers reports whether this process looks for another one, or another one could not find it by a dial.
+func (d *Detector) NeedsRendezvousPeers(now timing.Instant) bool {
 	if d.state != stateActive {
 		return d.state != stateLookup
 	}
@@ -290,54 +290,54 @@ func (d *Detector) NeedsRelayPeers(now timing.Instant) bool {
 	return !isReachable || now.Monotonic < d.search.suspectedUntil
 }
 
-// needsRounds also holds under a DNS name, which can move to a copy of this directory at any time. A copy contests no record.
-func (d *Detector) needsRounds(now timing.Instant) bool {
-	return d.state != stateLookup && d.state != stateTakingOver && (d.NeedsRelayPeers(now) || slices.ContainsFunc(d.addresses, isName))
+// needsCycles also holds under a DNS name, which can move to a copy of this directory at any time. A copy contests no record.
+func (d *Detector) needsCycles(now timing.Instant) bool {
+	return d.state != stateLookup && d.state != stateTakingOver && (d.NeedsRendezvousPeers(now) || slices.ContainsFunc(d.addresses, isName))
 }
 
-// Advance concludes a finished round, and starts the next one if it is due.
+// Advance concludes a finished cycle, and starts the next one if it is due.
 func (d *Detector) Advance(now timing.Instant) {
-	d.Prober.finishRounds(now.Monotonic)
-	if r := d.search.round; r != nil && r.IsFinished {
-		d.search.round = nil
-		d.concludeRound(now, r)
+	d.Prober.finishCycles(now.Monotonic)
+	if r := d.search.cycle; r != nil && r.IsFinished {
+		d.search.cycle = nil
+		d.concludeCycle(now, r)
 	}
 	switch {
-	case d.search.round != nil || !d.needsRounds(now):
-	case now.Monotonic < d.search.nextRoundAt:
-		d.Deadline.ArmBy(d.search.nextRoundAt)
+	case d.search.cycle != nil || !d.needsCycles(now):
+	case now.Monotonic < d.search.nextCycleAt:
+		d.Deadline.ArmBy(d.search.nextCycleAt)
 	default:
-		d.startRound(now)
+		d.startCycle(now)
 	}
 }
 
-func (d *Detector) startRound(now timing.Instant) {
-	relayPeers, isDialing := d.config.Host.ListRelayPeers()
-	if deadline := &d.search.relayLinkDeadline; isDialing && d.state != stateStandby && !deadline.IsDue(now.Monotonic) {
-		deadline.ArmBy(now.Monotonic + relayLinkTimeout)
-		d.Deadline.ArmBy(now.Monotonic + relayPollInterval)
+func (d *Detector) startCycle(now timing.Instant) {
+	rendezvousPeers, isDialing := d.config.Host.ListRendezvousPeers()
+	if deadline := &d.search.rendezvousLinkDeadline; isDialing && d.state != stateStandby && !deadline.IsDue(now.Monotonic) {
+		deadline.ArmBy(now.Monotonic + rendezvousLinkTimeout)
+		d.Deadline.ArmBy(now.Monotonic + rendezvousPollInterval)
 		return
 	}
-	d.search.relayLinkDeadline.Stop()
+	d.search.rendezvousLinkDeadline.Stop()
 	peerCount := PeerCount
 	if d.state == stateActive {
 		peerCount = 1
 	}
-	peers := slices.DeleteFunc(d.config.Host.DrawPeers(peerCount), func(peer chain.ValidatorID) bool { return slices.Contains(relayPeers, peer) })
-	d.search.round = d.Prober.startRound(now, Request{AllowsRelay: true}, append(peers, relayPeers...))
-	d.search.progress, d.search.hasRelayPeers = d.config.GetActivity().Progress, len(relayPeers) > 1 || (len(relayPeers) == 1 && !isDialing)
+	peers := slices.DeleteFunc(d.config.Host.DrawPeers(peerCount), func(peer chain.ValidatorID) bool { return slices.Contains(rendezvousPeers, peer) })
+	d.search.cycle = d.Prober.startCycle(now, Request{AllowsForwarding: true}, append(peers, rendezvousPeers...))
+	d.search.progress, d.search.hasRendezvousPeers = d.config.GetActivity().Progress, len(rendezvousPeers) > 1 || (len(rendezvousPeers) == 1 && !isDialing)
 	if d.state != stateActive {
-		d.Prober.startDirectProbes(d.search.round)
+		d.Prober.startDirectProbes(d.search.cycle)
 	}
 }
 
-func (d *Detector) concludeRound(now timing.Instant, r *round) {
-	d.search.nextRoundAt = r.startedAt + timing.DrawInterval(d.config.Random, roundInterval)
+func (d *Detector) concludeCycle(now timing.Instant, r *cycle) {
+	d.search.nextCycleAt = r.startedAt + timing.DrawInterval(d.config.Random, cycleInterval)
 	rivals := r.listRivals()
 	switch highest := d.config.Host.GetHighestRecord(); {
 	case len(rivals) > 0:
 		d.search.suspectedUntil = now.Monotonic + suspicionDuration
-		d.watch.emptyRoundCount = 0
+		d.watch.emptyCycleCount = 0
 		if d.IsStandby() {
 			d.waitForRivals(now, r, rivals)
 		} else {
@@ -345,43 +345,43 @@ func (d *Detector) concludeRound(now timing.Instant, r *round) {
 		}
 	case r.GetResult().AskedCount == 0: // an isolated process cannot tell whether the other one has stopped
 		d.claimedAt = now.Wall
-	case highest != nil && highest.Supersedes(r.record): // the round has probed outdated addresses
+	case highest != nil && highest.Supersedes(r.record): // the cycle has probed outdated addresses
 	case d.state == stateActive:
-		d.concludeRoutineRound(now, r)
+		d.concludeRoutineCycle(now, r)
 	default:
-		d.concludeEmptyRound(now)
+		d.concludeEmptyCycle(now)
 	}
 }
 
-func (d *Detector) concludeRoutineRound(now timing.Instant, r *round) {
+func (d *Detector) concludeRoutineCycle(now timing.Instant, r *cycle) {
 	d.watch = watch{}
 	d.search.isReachable = len(r.FailedBy) == 0
-	d.search.nextRoundAt = r.startedAt + routineInterval
-	if !r.isReached() { // inbound links can outlast an address, and another process then finds this one only at the relay peers
+	d.search.nextCycleAt = r.startedAt + routineInterval
+	if !r.isReached() { // inbound links can outlast an address, and another process then finds this one only at the rendezvous peers
 		d.search.suspectedUntil = now.Monotonic + suspicionDuration
 	}
 }
 
-func (d *Detector) concludeEmptyRound(now timing.Instant) {
-	d.watch = watch{emptyRoundCount: d.watch.emptyRoundCount + 1}
-	isVacant := d.watch.emptyRoundCount >= failoverRoundCount
+func (d *Detector) concludeEmptyCycle(now timing.Instant) {
+	d.watch = watch{emptyCycleCount: d.watch.emptyCycleCount + 1}
+	isVacant := d.watch.emptyCycleCount >= failoverCycleCount
 	switch d.state {
 	case stateStandby:
 		if isVacant {
 			d.leaveStandby(now, now.Wall)
 		}
 	case stateProbing:
-		if isVacant || d.search.hasRelayPeers {
+		if isVacant || d.search.hasRendezvousPeers {
 			d.leaveStandby(now, d.claimedAt)
 		}
 	default:
-		if isVacant || d.search.hasRelayPeers {
+		if isVacant || d.search.hasRendezvousPeers {
 			d.reclaimRecord(now)
 		}
 	}
 }
 
-func (d *Detector) waitForRivals(now timing.Instant, r *round, rivals []*process) {
+func (d *Detector) waitForRivals(now timing.Instant, r *cycle, rivals []*process) {
 	d.state = stateStandby
 	isVoting := d.config.GetActivity().IsVoting
 	isServing := func(rival *process) bool {
@@ -396,7 +396,7 @@ func (d *Detector) waitForRivals(now timing.Instant, r *round, rivals []*process
 
 // meetRivals yields unless this process outranks all. Without a rival's status, the higher record decides, and a voter signs
 // one. If that does not separate them, the rival has the statusTimeout to yield first.
-func (d *Detector) meetRivals(now timing.Instant, r *round, rivals []*process) {
+func (d *Detector) meetRivals(now timing.Instant, r *cycle, rivals []*process) {
 	for _, rival := range rivals {
 		var mustYield bool
 		var version uint64
@@ -456,10 +456,10 @@ func (d *Detector) endPeriod(now timing.Instant, version uint64) {
 	}
 }
 
-// enterState discards what the rounds have shown in the previous state.
+// enterState discards what the cycles have shown in the previous state.
 func (d *Detector) enterState(next state) {
 	d.state, d.watch = next, watch{}
-	d.search.round, d.search.nextRoundAt = nil, 0
+	d.search.cycle, d.search.nextCycleAt = nil, 0
 	d.Deadline.ArmBy(0)
 }
 

@@ -33,7 +33,7 @@ func (*testHost) DeleteOwnRecord()                                   {}
 func (*testHost) StoreHistory(*History)                              {}
 func (*testHost) HasInboundLink() bool                               { return false }
 func (*testHost) DrawPeers(int) []chain.ValidatorID                  { return []chain.ValidatorID{testPeer} }
-func (*testHost) ListRelayPeers() ([]chain.ValidatorID, bool)        { return nil, false }
+func (*testHost) ListRendezvousPeers() ([]chain.ValidatorID, bool)   { return nil, false }
 func (h *testHost) SendRequest(_ chain.ValidatorID, request Request) { h.challenge = request.Challenge }
 func (*testHost) StartDirectProbe(uint64, string)                    {}
 
@@ -83,7 +83,7 @@ func TestPeerCannotChangeStatusOfRival(t *testing.T) {
 			rival.activity.IsVoting = c.tamper == nil
 			host.Advance(now)
 			proof := rival.AnswerChallenge(now, host.challenge)
-			proof.IsRelayed = true
+			proof.IsForwarded = true
 			if c.tamper != nil {
 				c.tamper(proof, earlier)
 			}
@@ -99,7 +99,7 @@ func TestTenureIsLostAtOnceAndGainedWhenSynced(t *testing.T) {
 	host, now := startActiveHost(t, 1, "192.0.2.1:7400"), testStart.Add(time.Hour)
 	expectTenure := func(announcedAt time.Time, expected Tenure) {
 		t.Helper()
-		if actual := host.GetTenureView().GetTenure(announcedAt); actual != expected {
+		if actual := host.GetTenureSnapshot().GetTenure(announcedAt); actual != expected {
 			t.Errorf("the tenure at %v is %d, expected %d", announcedAt, actual, expected)
 		}
 	}
@@ -108,12 +108,12 @@ func TestTenureIsLostAtOnceAndGainedWhenSynced(t *testing.T) {
 	host.HandleRecordChange(now)
 	expectTenure(replacedAt.Add(-time.Second), TenureActive)
 	expectTenure(replacedAt, TenureLater)
-	host.HandleCommitted(host.GetTenureView().Latest)
+	host.HandleCommitted(host.GetTenureSnapshot().Latest)
 
 	host.ConfirmTakeover(now)
 	expectTenure(replacedAt.Add(-time.Second), TenureLater)
 	expectTenure(now.Wall.Add(time.Second), TenureUnknown)
-	host.HandleCommitted(host.GetTenureView().Latest)
+	host.HandleCommitted(host.GetTenureSnapshot().Latest)
 	expectTenure(now.Wall.Add(time.Second), TenureActive)
 }
 

@@ -48,8 +48,8 @@ type Proof struct {
 	Challenge uint64
 	Nonce     Nonce
 	Signature chain.Signature
-	// IsRelayed means that the process answered on its own link to the peer, and not at the probed addresses.
-	IsRelayed bool
+	// IsForwarded means that the process answered on its own link to the peer, and not at the probed addresses.
+	IsForwarded bool
 	// Status is nil in standby. It has a signature of its own, because a peer that does not know the field drops it.
 	Status          *Status
 	StatusSignature chain.Signature

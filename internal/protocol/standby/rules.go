@@ -9,9 +9,9 @@ import (
 )
 
 const (
-	// failoverRoundCount consecutive rounds without a rival precede a takeover. It is above 1, so that a quick restart causes no
-	// failover, and so that both processes have time to link to the relay peers.
-	failoverRoundCount = 2
+	// failoverCycleCount consecutive cycles without a rival precede a takeover. It is above 1, so that a quick restart causes no
+	// failover, and so that both processes have time to link to the rendezvous peers.
+	failoverCycleCount = 2
 	// lagTimeout is how long a rival may lack an announcement or a release, or the connections at the validator's addresses.
 	lagTimeout = 10 * time.Second
 	// statusTimeout is how long two processes may be active while neither learns the other's status.
@@ -40,9 +40,9 @@ func compareBooleans(a, b bool) int {
 	return -1
 }
 
-// watch is what consecutive rounds have shown about the rivals.
+// watch is what consecutive cycles have shown about the rivals.
 type watch struct {
-	emptyRoundCount int
+	emptyCycleCount int
 	// unrankedUntil ends the statusTimeout of a rival without a status.
 	unrankedUntil timing.Deadline
 	// lag holds the own progress that the rival has yet to reach, and displacement the rival's progress from when the
@@ -61,7 +61,7 @@ func newProgressMark(progress Progress, since time.Duration) progressMark {
 }
 
 // isServing reports whether a process in standby keeps waiting for rival. own is its progress at the start of r.
-func (w *watch) isServing(now time.Duration, r *round, own Progress, rival *process) bool {
+func (w *watch) isServing(now time.Duration, r *cycle, own Progress, rival *process) bool {
 	if rival.status == nil {
 		return true
 	}
@@ -71,7 +71,7 @@ func (w *watch) isServing(now time.Duration, r *round, own Progress, rival *proc
 }
 
 // isLagging reports whether the rival lacks what this process had a lagTimeout ago, as a sidecar without a chain node does.
-func (w *watch) isLagging(now time.Duration, r *round, own, rival Progress) bool {
+func (w *watch) isLagging(now time.Duration, r *cycle, own, rival Progress) bool {
 	if !rival.isBehind(w.lag.Progress) {
 		w.lag = newProgressMark(own, r.startedAt)
 	}
@@ -80,7 +80,7 @@ func (w *watch) isLagging(now time.Duration, r *round, own, rival Progress) bool
 
 // isDisplaced reports whether the rival's addresses have led only to this process for a lagTimeout, as after the move of a shared
 // DNS name. This process must also keep up with the rival, which would otherwise take over again.
-func (w *watch) isDisplaced(now time.Duration, r *round, own Progress, rival *process) bool {
+func (w *watch) isDisplaced(now time.Duration, r *cycle, own Progress, rival *process) bool {
 	switch isDue := w.displacement.deadline.IsDue(now); {
 	case rival.isReached || !r.isReached() || rival.status.Version != r.record.Stamp().Version:
 		w.displacement = progressMark{}

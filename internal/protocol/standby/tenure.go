@@ -131,11 +131,11 @@ func selectEarlier(a, b time.Time) time.Time {
 	return b
 }
 
-// TenureView holds the latest History and the synced one. They are the same pointer unless a write is pending.
-type TenureView struct{ Latest, Synced *History }
+// TenureSnapshot holds the latest History and the synced one. They are the same pointer unless a write is pending.
+type TenureSnapshot struct{ Latest, Synced *History }
 
 // GetTenure applies a loss of the vote at once, and a permission only when it is synced.
-func (v TenureView) GetTenure(announcedAt time.Time) Tenure {
+func (v TenureSnapshot) GetTenure(announcedAt time.Time) Tenure {
 	tenure := v.Latest.GetTenure(announcedAt)
 	if tenure != TenureLater && tenure != v.Synced.GetTenure(announcedAt) {
 		return TenureUnknown

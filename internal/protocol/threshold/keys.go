@@ -62,7 +62,7 @@ type BLSKeys struct {
 	encoding   bls.Encoding
 	firstIndex int
 	shares     []dkg.Share
-	// loadPublicShares is lazy, because only a relay or an invalid aggregate needs it.
+	// loadPublicShares is lazy, because only a proxy or an invalid aggregate needs it.
 	loadPublicShares func() (*bls.PublicShares, error)
 	loadGroupKey     func() (*bls.PublicKey, error)
 }

@@ -52,18 +52,18 @@ type traffic struct {
 	inventoryCount, inventoryBytes, listedCount, fetchedCount int
 }
 
-// buildMessages returns count messages. Members 2 to memberCount take turns to sign one in each group, round by round.
+// buildMessages returns count messages. Members 2 to memberCount take turns to sign one in each group, view by view.
 func buildMessages(memberCount, count int) []testMessage {
 	messages := make([]testMessage, count)
 	for index := range messages {
 		turn := index / (memberCount - 1)
-		entry := Entry{Hash: sha256.Sum256(fmt.Append(nil, index)), Round: uint32(turn / testGroupCount), Author: 2 + index%(memberCount-1)}
+		entry := Entry{Hash: sha256.Sum256(fmt.Append(nil, index)), View: uint32(turn / testGroupCount), Author: 2 + index%(memberCount-1)}
 		messages[index] = testMessage{entry, turn % testGroupCount}
 	}
 	return messages
 }
 
-// buildConflict returns another message of the same author, group and round.
+// buildConflict returns another message of the same author, group and view.
 func buildConflict(message testMessage) testMessage {
 	message.Hash = sha256.Sum256(message.Hash[:])
 	return message
@@ -113,7 +113,7 @@ func (m *testMember) holds(hash chain.Hash) bool {
 
 func (m *testMember) addMessage(message testMessage) {
 	m.held[message.Hash] = message
-	m.heldAuthors[key{subgroup: Subgroup{message.group, message.Round}, author: message.Author}] = true
+	m.heldAuthors[key{subgroup: Subgroup{message.group, message.View}, author: message.Author}] = true
 	m.InvalidateGroup(message.group)
 }
 
@@ -124,7 +124,7 @@ func (m *testMember) listGroup(group int) (entries []Entry) {
 		}
 	}
 	slices.SortFunc(entries, func(a, b Entry) int {
-		return cmp.Or(cmp.Compare(a.Round, b.Round), a.Author-b.Author, CompareHashes(a.Hash, b.Hash))
+		return cmp.Or(cmp.Compare(a.View, b.View), a.Author-b.Author, CompareHashes(a.Hash, b.Hash))
 	})
 	return entries
 }

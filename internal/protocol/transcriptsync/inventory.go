@@ -28,7 +28,7 @@ func ComputePageLength(memberCount int) int {
 // Entry is a message that this member advertises.
 type Entry struct {
 	Hash    chain.Hash
-	Round   uint32
+	View    uint32
 	Author  int
 	Listing Listing
 }

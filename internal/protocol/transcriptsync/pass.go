@@ -14,7 +14,7 @@ type Need uint8
 const (
 	// NeedConflicts repairs only what differs although this member has a message of each of the peer's authors.
 	NeedConflicts Need = iota
-	// NeedAuthors fetches by author. It suits messages that their author and round determine.
+	// NeedAuthors fetches by author. It suits messages that their author and view determine.
 	NeedAuthors
 	// NeedMessages fetches by author, and then by hash what still differs.
 	NeedMessages
@@ -50,7 +50,7 @@ type pass struct {
 	// listedGroups are read page by page, from cursor on.
 	listedGroups groupMask
 	cursor       []byte
-	// isBlocked means that other peers held the claims on all of missing. It is scanned again when the first is released,
+	// isBlocked means that other peers held the claims on all of missing. It is scanned again when the first is dropped,
 	// so that no peer can make each of its replies cost a scan of every page.
 	isBlocked bool
 	// hasRefusal means that a fetched message was not admitted. It may have preceded a message that it depends on, so the
@@ -110,9 +110,9 @@ func (s *Syncer) readSummary(pass *pass, sets []*wire.AuthorSet) {
 			continue
 		}
 		pass.differences = append(pass.differences, &wire.AuthorSet{
-			Group: set.GetGroup(), Round: set.GetRound(), Authors: bytes.Clone(set.GetAuthors()), Digest: bytes.Clone(set.GetDigest()),
+			Group: set.GetGroup(), View: set.GetView(), Authors: bytes.Clone(set.GetAuthors()), Digest: bytes.Clone(set.GetDigest()),
 		})
-		subgroup := Subgroup{int(set.GetGroup()), set.GetRound()}
+		subgroup := Subgroup{int(set.GetGroup()), set.GetView()}
 		if !s.isFetchedByAuthor(subgroup.Group) {
 			continue
 		}
@@ -187,7 +187,7 @@ func (s *Syncer) continuePass(p *peer) {
 // selectDifferingGroups runs after the fetches by author, and returns the groups in which only hashes can show what is missing.
 func (s *Syncer) selectDifferingGroups(sets []*wire.AuthorSet) (groups groupMask) {
 	for _, set := range sets {
-		subgroup := Subgroup{int(set.GetGroup()), set.GetRound()}
+		subgroup := Subgroup{int(set.GetGroup()), set.GetView()}
 		if groups.contains(subgroup.Group) {
 			continue
 		}

@@ -151,8 +151,8 @@ func TestInflatedSummaryCostsBoundedMemoryAndIsCharged(t *testing.T) {
 	m.QueuePass(2)
 	m.Advance(Rate{})
 	summary := &wire.Inventory{Id: m.lastRequestID, IsSummary: true}
-	for round := range uint32(maxSummaryLength) {
-		summary.AuthorSets = append(summary.AuthorSets, &wire.AuthorSet{Round: round, Authors: bytes.Repeat([]byte{0xff}, memberCount/8)})
+	for view := range uint32(maxSummaryLength) {
+		summary.AuthorSets = append(summary.AuthorSets, &wire.AuthorSet{View: view, Authors: bytes.Repeat([]byte{0xff}, memberCount/8)})
 	}
 	workCount, err := m.HandleInventory(2, summary)
 	if keyCount := len(m.peers[2].pass.missing) + len(m.claims); err != nil || keyCount > maxPageLength || workCount < proto.Size(summary)/2 {

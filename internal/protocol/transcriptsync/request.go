@@ -221,7 +221,7 @@ func (s *Syncer) checkRequests() {
 func (s *Syncer) checkRequest(p *peer) {
 	request := p.request
 	if s.now >= request.claimDeadline {
-		s.releaseClaims(p)
+		s.dropClaims(p)
 	}
 	switch {
 	case s.now < request.retryAt:
@@ -248,7 +248,7 @@ func (s *Syncer) finishRequest(p *peer) {
 	if p.request == nil {
 		return
 	}
-	s.releaseClaims(p)
+	s.dropClaims(p)
 	p.request = nil
 	s.requestCount--
 	if s.requestCount == 0 {
@@ -257,7 +257,7 @@ func (s *Syncer) finishRequest(p *peer) {
 	s.markReady(p)
 }
 
-func (s *Syncer) releaseClaims(p *peer) {
+func (s *Syncer) dropClaims(p *peer) {
 	if p.request.claimDeadline == 0 {
 		return
 	}

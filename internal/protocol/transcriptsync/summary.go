@@ -18,15 +18,15 @@ const (
 	membersPerWorkUnit = 8
 )
 
-// Subgroup holds the messages of one group and round. An honest author has one of them, or only a few.
+// Subgroup holds the messages of one group and view. An honest author has one of them, or only a few.
 type Subgroup struct {
 	Group int
-	Round uint32
+	View  uint32
 }
 
 // groupSummary is a group in the form of a summary.
 type groupSummary struct {
-	// subgroups ascend by round.
+	// subgroups ascend by view.
 	subgroups []subgroupSummary
 	// named holds the entries that are not ListedByAuthor.
 	named []Entry
@@ -53,11 +53,11 @@ func (v *inventory) getSummary(index int) *groupSummary {
 	})
 	for len(entries) > 0 {
 		authors, count := v.committee.NewSet(), 0
-		for ; count < len(entries) && entries[count].Round == entries[0].Round; count++ {
+		for ; count < len(entries) && entries[count].View == entries[0].View; count++ {
 			authors.Add(entries[count].Author)
 		}
 		subgroup := subgroupSummary{entries: entries[:count], authors: authors}
-		subgroup.encoded = encodeAuthorSet(Subgroup{index, entries[0].Round}, authors)
+		subgroup.encoded = encodeAuthorSet(Subgroup{index, entries[0].View}, authors)
 		subgroup.encoded.Digest = subgroup.computeDigest(authors)
 		summary.subgroups = append(summary.subgroups, subgroup)
 		entries = entries[count:]
@@ -67,14 +67,14 @@ func (v *inventory) getSummary(index int) *groupSummary {
 }
 
 func encodeAuthorSet(subgroup Subgroup, authors *committee.Set) *wire.AuthorSet {
-	return &wire.AuthorSet{Group: uint32(subgroup.Group), Round: subgroup.Round, Authors: bytes.TrimRight(authors.Encode(), "\x00")}
+	return &wire.AuthorSet{Group: uint32(subgroup.Group), View: subgroup.View, Authors: bytes.TrimRight(authors.Encode(), "\x00")}
 }
 
 // findSubgroup returns an empty summary if this member holds nothing of the subgroup that a validated set names.
 func (v *inventory) findSubgroup(set *wire.AuthorSet) subgroupSummary {
 	subgroups := v.getSummary(int(set.GetGroup())).subgroups
-	index, isFound := slices.BinarySearchFunc(subgroups, set.GetRound(), func(subgroup subgroupSummary, round uint32) int {
-		return cmp.Compare(subgroup.encoded.GetRound(), round)
+	index, isFound := slices.BinarySearchFunc(subgroups, set.GetView(), func(subgroup subgroupSummary, view uint32) int {
+		return cmp.Compare(subgroup.encoded.GetView(), view)
 	})
 	if !isFound {
 		return subgroupSummary{authors: v.committee.NewSet()}

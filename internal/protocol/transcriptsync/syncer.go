@@ -1,7 +1,7 @@
 // Package transcriptsync repairs the messages that a ceremony's member has missed, at a cost in proportion to what it lacks.
-// It knows messages only by their group, round, author and hash, and has no I/O or clock.
+// It knows messages only by their group, view, author and hash, and has no I/O or clock.
 //
-// A pass with a peer starts with its summary: for each group and round, a bitmap of the authors and a digest of their
+// A pass with a peer starts with its summary: for each group and view, a bitmap of the authors and a digest of their
 // messages. The member fetches the messages of the authors that it lacks, and then compares the digests. One differs only
 // if an author has signed two messages, or the transcript has refused one. The member then reads that group's hashes page
 // by page, and fetches the missing messages of a page before it asks for the next. A peer of 32be1b4 sends only pages.
@@ -51,7 +51,7 @@ type Config struct {
 	DrawPeer func() int
 	// GroupCount is the number of groups, at most 32. A message can be admitted once the earlier groups are complete.
 	GroupCount int
-	// ListEntries returns a new slice with what this member advertises in a group, sorted by round, author and hash.
+	// ListEntries returns a new slice with what this member advertises in a group, sorted by view, author and hash.
 	ListEntries func(group int) []Entry
 	SelectNeed  func(group int) Need
 	// IsMissing reports whether a message is worth fetching, and LacksAuthor whether an author's messages in a subgroup are.

@@ -19,7 +19,7 @@ func (s unreadableStore) Get(_, _ uint64) ([]byte, error) {
 	return nil, store.ErrClosed
 }
 
-func TestStalledReadOfRequestedRoundReleasesTheReader(t *testing.T) {
+func TestStalledReadOfRequestedRoundUnblocksTheReader(t *testing.T) {
 	runNetwork(t, testThreshold, func(t *testing.T, network *testNetwork) {
 		member := network.members[0]
 		network.advanceTo(3, time.Second)

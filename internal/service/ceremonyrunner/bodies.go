@@ -23,7 +23,7 @@ const (
 	maxParkedFrames = 2
 )
 
-// bodyState says whether the released bodies are being read.
+// bodyState says whether the evicted bodies are being read.
 type bodyState uint8
 
 const (
@@ -33,13 +33,13 @@ const (
 	bodiesLost
 )
 
-// bodyLoader releases the dealings' bodies when they are idle, and reads them back without blocking an event. The runner's
+// bodyLoader evicts the dealings' bodies when they are idle, and reads them back without blocking an event. The runner's
 // mutex guards it.
 type bodyLoader struct {
-	state        bodyState
-	releaseAt    timing.Deadline
-	releaseTimer *clock.WakeTimer
-	parked       map[int][]*wire.CeremonyFrame
+	state      bodyState
+	evictAt    timing.Deadline
+	evictTimer *clock.WakeTimer
+	parked     map[int][]*wire.CeremonyFrame
 	// missing is the memory for the dealings that have yet to arrive.
 	missing heaptarget.Reservation
 }
@@ -47,25 +47,25 @@ type bodyLoader struct {
 // updateBodies follows each event.
 func (r *Runner) updateBodies(output ceremony.Output) {
 	r.bodies.missing.SetSize(r.machine.EstimateMissingBodySize())
-	switch loader, isUnused := &r.bodies, r.machine.CanReleaseBodies(); {
-	case r.machine.HasReleasedBodies():
+	switch loader, isUnused := &r.bodies, r.machine.CanEvictBodies(); {
+	case r.machine.HasEvictedBodies():
 		if !isUnused {
 			r.startLoadingBodies()
 		}
 	case !isUnused:
-		loader.releaseAt.Stop()
-	case !loader.releaseAt.IsArmed() || slices.ContainsFunc(output.Envelopes, func(envelope ceremony.Envelope) bool { return envelope.IsBulk }):
-		loader.releaseAt = timing.NewDeadline(r.readClock().Monotonic + bodyIdleTimeout)
-		loader.releaseTimer.SetDeadline(loader.releaseAt)
+		loader.evictAt.Stop()
+	case !loader.evictAt.IsArmed() || slices.ContainsFunc(output.Envelopes, func(envelope ceremony.Envelope) bool { return envelope.IsBulk }):
+		loader.evictAt = timing.NewDeadline(r.readClock().Monotonic + bodyIdleTimeout)
+		loader.evictTimer.SetDeadline(loader.evictAt)
 	}
 }
 
-func (r *Runner) releaseBodies() {
+func (r *Runner) evictBodies() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.bodies.releaseAt.IsDue(r.readClock().Monotonic) {
-		r.bodies.releaseAt.Stop()
-		r.machine.ReleaseBodies()
+	if r.bodies.evictAt.IsDue(r.readClock().Monotonic) {
+		r.bodies.evictAt.Stop()
+		r.machine.EvictBodies()
 	}
 }
 
@@ -77,7 +77,7 @@ func (r *Runner) parkFrame(peer chain.ValidatorID, frame *wire.CeremonyFrame) {
 	}
 }
 
-// startLoadingBodies first waits for a sync, because a body may be released before its record is written. The timer only
+// startLoadingBodies first waits for a sync, because a body may be evicted before its record is written. The timer only
 // moves the read off the goroutine of the commit queue.
 func (r *Runner) startLoadingBodies() {
 	if r.bodies.state != bodiesIdle {
@@ -110,10 +110,10 @@ func (r *Runner) loadBodies() {
 	}
 }
 
-// lockWithBodies locks the mutex, unless it fails. If isNeeded, which it calls with the mutex held, no body is released then.
+// lockWithBodies locks the mutex, unless it fails. If isNeeded, which it calls with the mutex held, no body is evicted then.
 func (r *Runner) lockWithBodies(isNeeded func() bool) error {
 	r.mutex.Lock()
-	if !r.machine.HasReleasedBodies() || !isNeeded() {
+	if !r.machine.HasEvictedBodies() || !isNeeded() {
 		return nil
 	}
 	r.mutex.Unlock()

@@ -29,7 +29,7 @@ func TestLoadSkipsSurplusVariantsOfFloodedDatabase(t *testing.T) {
 			for index := range uint32(4096 + 2*keptCount) {
 				ticket := binary.BigEndian.AppendUint32(make([]byte, dkg.TicketSize-4), index)
 				stored := wire.Marshal(&wire.StoredMessage{Message: &wire.SignedMessage{
-					Kind: uint32(ceremony.KindProposal), Author: 2, Stage: uint32(ceremony.StageReports), Round: 1,
+					Kind: uint32(ceremony.KindProposal), Author: 2, Stage: uint32(ceremony.StageReports), View: 1,
 					Subject: value[:], Body: ticket, Signature: make([]byte, len(chain.Signature{})),
 				}})
 				for _, prefix := range prefixes {

@@ -75,7 +75,7 @@ func (r *Runner) ListTranscript(ctx context.Context) ([]api.SignedMessage, error
 	return exportSynced(ctx, r, r.machine.Transcript, func() bool { return true })
 }
 
-// exportSynced calls read, then waits until the own messages that it saw are synced: a client can relay them.
+// exportSynced calls read, then waits until the own messages that it saw are synced: a client can publish them.
 func exportSynced[Item any](ctx context.Context, r *Runner, read func() []Item, needsBodies func() bool) ([]Item, error) {
 	if err := r.lockWithBodies(needsBodies); err != nil {
 		return nil, err

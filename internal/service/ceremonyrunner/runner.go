@@ -71,7 +71,7 @@ func (r *Runner) Start(role Role, onPublish func(*Result)) {
 	r.onPublish = onPublish
 	r.isRunning = true
 	r.timer = clock.NewWakeTimer(runtime.config.Clock, func() { r.handleEvent(r.machine.HandleTimer) })
-	r.bodies.releaseTimer = clock.NewWakeTimer(runtime.config.Clock, r.releaseBodies)
+	r.bodies.evictTimer = clock.NewWakeTimer(runtime.config.Clock, r.evictBodies)
 	r.machine.SetRetired(role.IsRetired)
 	r.machine.SetShareDeferred(role.IsShareDeferred)
 	r.machine.PostponeStart(runtime.runningSince)
@@ -103,7 +103,7 @@ func (r *Runner) Stop() {
 		r.isRunning = false
 		r.setVoting(false)
 		r.timer.Stop()
-		r.bodies.releaseTimer.Stop()
+		r.bodies.evictTimer.Stop()
 		r.bodies.missing.SetSize(0)
 		runtime.workers.removeRunner(r)
 		runtime.runners = slices.DeleteFunc(runtime.runners, func(other *Runner) bool { return other == r })

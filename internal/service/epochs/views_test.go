@@ -26,7 +26,7 @@ func TestReadOfRetiredEpochChangesNothing(t *testing.T) {
 	})
 }
 
-// An API client can relay a signed message, so an export is a send.
+// An API client can publish a signed message, so an export is a send.
 func TestTranscriptWaitsUntilSignedMessagesAreSynced(t *testing.T) {
 	runWithNetwork(t, func(t *testing.T, network *testNetwork) {
 		node := network.nodes[0]

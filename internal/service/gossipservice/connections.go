@@ -172,7 +172,7 @@ func (m *connectionManager) receiveFirstMessage(conn connection, info gossip.Lin
 	if !hasSlot {
 		return nil, nil
 	}
-	defer m.waitingSlots.Release(info.Peer)
+	defer m.waitingSlots.Free(info.Peer)
 	m.addWaitingConnection(conn)
 	defer m.removeWaitingConnection(conn)
 	defer m.service.clock.AfterFunc(m.extendTimeout(firstFrameTimeout), conn.Close).Stop()

@@ -105,24 +105,24 @@ type Runtime struct {
 	pendingRegistry atomic.Pointer[addresstable.Registry]
 	isStandby       atomic.Bool
 	isUndecided     atomic.Bool
-	tenure          atomic.Pointer[standby.TenureView]
+	tenure          atomic.Pointer[standby.TenureSnapshot]
 	isRunning       atomic.Bool
 
 	refreshTimer clock.Timer
 	// refreshMutex orders the runs of refreshState, and guards wasStandby and reportedTenure.
 	refreshMutex   sync.Mutex
 	wasStandby     bool
-	reportedTenure *standby.TenureView
+	reportedTenure *standby.TenureSnapshot
 
 	// mutex guards the fields below. Each connection's reader calls the machine itself, so that a forwarded record
 	// costs one wakeup.
-	mutex      sync.Mutex
-	machine    *gossip.Machine
-	log        RecordLog
-	wakeTimer  *clock.WakeTimer
-	links      map[gossip.LinkID]openLink
-	lastLinkID gossip.LinkID
-	relayed    relayAccount
+	mutex       sync.Mutex
+	machine     *gossip.Machine
+	log         RecordLog
+	wakeTimer   *clock.WakeTimer
+	links       map[gossip.LinkID]openLink
+	lastLinkID  gossip.LinkID
+	propagation propagationAccount
 	// changed is closed and replaced after each commit and each change of isUndecided.
 	changed      chan struct{}
 	reachability *reachabilityCheck
@@ -138,7 +138,7 @@ func NewRuntime(config RuntimeConfig) (*Runtime, error) {
 		hooks: config.Hooks, clock: config.Clock, queue: config.Queue, network: config.Network, logger: config.Logger,
 		machine: machine, log: config.Log, wasStandby: machine.IsStandby(), links: map[gossip.LinkID]openLink{}, changed: make(chan struct{}),
 	}
-	r.relayed.creditsByLink = map[gossip.LinkID]time.Duration{}
+	r.propagation.creditsByLink = map[gossip.LinkID]time.Duration{}
 	r.wakeTimer = clock.NewWakeTimer(r.clock, r.handleWakeup)
 	r.refreshTimer = r.clock.AfterFunc(time.Hour, r.refreshState)
 	r.Stop()
@@ -206,7 +206,7 @@ func (r *Runtime) runStep(event func(*gossip.Machine)) gossip.Output {
 		r.isStandby.Store(isStandby)
 		r.NotifyEpochChange()
 	}
-	if view, previous := r.machine.GetTenureView(), r.tenure.Load(); previous == nil || view != *previous {
+	if view, previous := r.machine.GetTenureSnapshot(), r.tenure.Load(); previous == nil || view != *previous {
 		changed := view // only this copy is allocated
 		r.tenure.Store(&changed)
 		r.NotifyEpochChange()
@@ -218,7 +218,7 @@ func (r *Runtime) runStep(event func(*gossip.Machine)) gossip.Output {
 }
 
 func (r *Runtime) startNetworkEffects(output *gossip.Output) {
-	r.relayed.addChanges(r.links, output.Received)
+	r.propagation.addChanges(r.links, output.Received)
 	for _, envelope := range output.Messages {
 		r.links[envelope.Link].SendMessage(envelope.Message)
 		r.refundMessage(envelope.Link, envelope.Message, stampCost)
@@ -229,7 +229,7 @@ func (r *Runtime) startNetworkEffects(output *gossip.Output) {
 	for _, id := range output.ClosedLinks {
 		r.links[id].CloseAfterFlush()
 		delete(r.links, id)
-		delete(r.relayed.creditsByLink, id)
+		delete(r.propagation.creditsByLink, id)
 	}
 	for _, dial := range output.Dials {
 		r.network.StartDial(dial)

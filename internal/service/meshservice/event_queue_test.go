@@ -73,7 +73,7 @@ func TestReaderWaitsAboveItsLimitAndLosesNoEvent(t *testing.T) {
 	}
 }
 
-func TestStopReleasesAWaitingReader(t *testing.T) {
+func TestStopUnblocksAWaitingReader(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		queue, returned := NewEventQueue(), make(chan struct{})
 		go func() {

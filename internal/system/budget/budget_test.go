@@ -158,6 +158,6 @@ func TestPoolEnforcesQuotaAndCapacity(t *testing.T) {
 	expectAcquire(first, false)
 	expectAcquire(second, true)
 	expectAcquire(second, false)
-	pool.Release(first)
+	pool.Free(first)
 	expectAcquire(second, true)
 }

@@ -32,8 +32,8 @@ func (p *Pool) TryAcquire(peer chain.ValidatorID) bool {
 	return true
 }
 
-// Release returns a slot that TryAcquire took for peer.
-func (p *Pool) Release(peer chain.ValidatorID) {
+// Free returns a slot that TryAcquire took for peer.
+func (p *Pool) Free(peer chain.ValidatorID) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.usedCount--

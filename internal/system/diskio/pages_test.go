@@ -18,7 +18,7 @@ func TestWrittenPagesAreReadBackWithZeroPadding(t *testing.T) {
 	require.NoError(t, err)
 	defer file.Close()
 	var expected []byte
-	for round, sizes := range [][]int{{maxWriteSize}, {1}, {PageSize - 1, 0, 1}, {maxWriteSize - 1, 2}, {7, 2*maxWriteSize + 100, 5000}, {3}} {
+	for index, sizes := range [][]int{{maxWriteSize}, {1}, {PageSize - 1, 0, 1}, {maxWriteSize - 1, 2}, {7, 2*maxWriteSize + 100, 5000}, {3}} {
 		var parts [][]byte
 		for _, size := range sizes {
 			part := make([]byte, size)
@@ -28,7 +28,7 @@ func TestWrittenPagesAreReadBackWithZeroPadding(t *testing.T) {
 		require.NoError(t, WritePages(file, int64(len(expected)), parts))
 		expected = append(expected, slices.Concat(parts...)...)
 		expected = append(expected, make([]byte, -len(expected)&(PageSize-1))...)
-		expected[1] = byte(round)
+		expected[1] = byte(index)
 		_, err = file.WriteAt(expected[1:2], 1)
 		require.NoError(t, err)
 		if content, err := os.ReadFile(path); err != nil || !bytes.Equal(content, expected) {

@@ -25,7 +25,7 @@ func (j *job) runBurn(ctx context.Context, length time.Duration) (burned time.Du
 	config := j.pacer.config
 	j.process = j.pacer.pool.takeChild()
 	j.sampledAt = time.Now()
-	defer j.releaseChild()
+	defer j.freeChild()
 	for burned < length {
 		if err := context.Cause(ctx); err != nil {
 			return burned, err
@@ -119,7 +119,7 @@ func (j *job) discardChild() {
 	}
 }
 
-func (j *job) releaseChild() {
+func (j *job) freeChild() {
 	if j.process != nil {
 		j.pacer.pool.returnChild(j.process)
 	}

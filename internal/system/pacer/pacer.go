@@ -198,7 +198,7 @@ func (p *Pacer) Run(ctx context.Context, slice Slice, check func()) (burnCPU tim
 		return slice.Burned, context.Cause(ctx)
 	}
 	p.policy.runningCount.Add(1)
-	defer p.releaseWorker(length == remaining && slice.JobCount <= p.config.Workers)
+	defer p.freeWorker(length == remaining && slice.JobCount <= p.config.Workers)
 	if p.lifetime.Err() != nil {
 		return slice.Burned, ErrClosed
 	}
@@ -212,9 +212,9 @@ func (p *Pacer) Run(ctx context.Context, slice Slice, check func()) (burnCPU tim
 	return slice.Burned + burned, err
 }
 
-// releaseWorker ends the children as soon as a ceremony's last slices finish, so
+// freeWorker ends the children as soon as a ceremony's last slices finish, so
 // that their CPU time is accounted by the time the ceremony reports its result.
-func (p *Pacer) releaseWorker(isLastSlice bool) {
+func (p *Pacer) freeWorker(isLastSlice bool) {
 	runningCount := p.policy.runningCount.Add(-1)
 	if runningCount == 0 && isLastSlice {
 		p.pool.discardUnused()

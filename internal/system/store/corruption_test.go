@@ -207,7 +207,7 @@ func TestOverwrittenFileIsDetectedAndNotChanged(t *testing.T) {
 	}
 }
 
-func TestCloseReleasesFileAfterFailedRead(t *testing.T) {
+func TestCloseUnlocksFileAfterFailedRead(t *testing.T) {
 	fixture, directory := readFixture(t), t.TempDir()
 	writeDatabaseFile(t, directory, fixture)
 	store := openStore(t, directory)
@@ -220,7 +220,7 @@ func TestCloseReleasesFileAfterFailedRead(t *testing.T) {
 	requireFixtureContent(t, openStore(t, directory))
 }
 
-func TestCloseReleasesFileAfterMemoryFaultInCommit(t *testing.T) {
+func TestCloseUnlocksFileAfterMemoryFaultInCommit(t *testing.T) {
 	fixture, directory := readFixture(t), t.TempDir()
 	writeDatabaseFile(t, directory, fixture)
 	store := openStore(t, directory)

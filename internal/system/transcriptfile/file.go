@@ -28,7 +28,7 @@ const (
 	// MaxValueSize bounds a key and a value, in bytes.
 	MaxValueSize = 32 << 20
 	// minCompactedSize is what a file may grow by, beyond twice its useful size, before it is rewritten. No ceremony without
-	// faults gets there, but a malicious member can replace its round change any number of times.
+	// faults gets there, but a malicious member can replace its view change any number of times.
 	minCompactedSize = 4 << 20
 	temporarySuffix  = ".new"
 )

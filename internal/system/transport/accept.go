@@ -58,7 +58,7 @@ func (t *Transport) startInboundHandshake(raw net.Conn) {
 			t.handshakes.finishSlot(slot)
 			return
 		}
-		t.handshakes.releaseSlot(slot)
+		t.handshakes.freeSlot(slot)
 	})
 	if !isStarted {
 		refuse()
@@ -74,7 +74,7 @@ func (t *Transport) serveHandshake(ctx context.Context, raw net.Conn) error {
 		GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 			config, err := t.admitClient(hello, &info)
 			if errors.Is(err, errBudgetExhausted) {
-				socket.permit.release()
+				socket.permit.free()
 				select {
 				case <-time.After(rateRefusalDelay):
 				case <-ctx.Done():
@@ -84,7 +84,7 @@ func (t *Transport) serveHandshake(ctx context.Context, raw net.Conn) error {
 		},
 	})
 	err := stream.HandshakeContext(ctx)
-	socket.permit.release()
+	socket.permit.free()
 	if err != nil {
 		return err
 	}

@@ -48,9 +48,9 @@ type Conn struct {
 
 	// readSemaphore guards the reading side. It is held across socket reads, and testing/synctest advances its clock
 	// while a goroutine waits for a channel, but not while one waits for a mutex.
-	readSemaphore         chan struct{}
-	reader                frameReader
-	releaseLargeFrameSlot func()
+	readSemaphore      chan struct{}
+	reader             frameReader
+	freeLargeFrameSlot func()
 	// largeFrameTicks is 1 plus the monitor ticks for which a large frame has been arriving, or 0.
 	largeFrameTicks atomic.Int32
 	// handledFrame holds the counters of the frame that Receive returned last, until it is called again.

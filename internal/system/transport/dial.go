@@ -138,7 +138,7 @@ func (d *peerDial) runHandshake(ctx context.Context, raw net.Conn, address strin
 	stream := tls.Client(socket, config)
 	socket.permit.acquire()
 	err := stream.Handshake()
-	socket.permit.release()
+	socket.permit.free()
 	if err != nil {
 		raw.Close()
 		return nil, explainHandshakeError(ctx, err)

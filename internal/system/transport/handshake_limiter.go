@@ -16,7 +16,7 @@ func newHandshakeLimiter() handshakeLimiter {
 	return handshakeLimiter{starting: make(chan struct{}, 1), running: make(chan struct{}, slotCount)}
 }
 
-// handshakePermit is one handshake's use of a handshakeLimiter. It must be released before any wait for the peer or a timer.
+// handshakePermit is one handshake's use of a handshakeLimiter. It must be freed before any wait for the peer or a timer.
 type handshakePermit struct {
 	limiter *handshakeLimiter
 	state   permitState
@@ -27,7 +27,7 @@ type permitState uint8
 const (
 	permitUnused permitState = iota
 	permitHeld
-	permitReleased
+	permitFreed
 )
 
 func (p *handshakePermit) acquire() {
@@ -39,10 +39,10 @@ func (p *handshakePermit) acquire() {
 	p.state = permitHeld
 }
 
-// release does nothing unless the permit is held.
-func (p *handshakePermit) release() {
+// free does nothing unless the permit is held.
+func (p *handshakePermit) free() {
 	if p.state == permitHeld {
-		p.state = permitReleased
+		p.state = permitFreed
 		<-p.limiter.running
 	}
 }

@@ -11,13 +11,13 @@ func TestLaterHandshakeStepOvertakesFirstSteps(t *testing.T) {
 		limiter := handshakeLimiter{starting: make(chan struct{}, 1), running: make(chan struct{}, 1)}
 		advanced, holder := &handshakePermit{limiter: &limiter}, &handshakePermit{limiter: &limiter}
 		advanced.acquire()
-		advanced.release()
+		advanced.free()
 		holder.acquire()
 		var order []string
 		queueStep := func(name string, permit *handshakePermit) {
 			go func() {
 				permit.acquire()
-				defer permit.release()
+				defer permit.free()
 				order = append(order, name)
 			}()
 			synctest.Wait()
@@ -29,7 +29,7 @@ func TestLaterHandshakeStepOvertakesFirstSteps(t *testing.T) {
 		if len(order) > 0 {
 			t.Fatalf("steps %v ran without a slot", order)
 		}
-		holder.release()
+		holder.free()
 		synctest.Wait()
 		if expected := []string{"first", "later", "first", "first"}; !slices.Equal(order, expected) {
 			t.Errorf("steps ran in the order %v, expected %v", order, expected)

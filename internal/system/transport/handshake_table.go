@@ -65,11 +65,11 @@ func (table *handshakeTable) acquireSlot(now time.Time, ip netip.Addr, abort fun
 	return slot
 }
 
-// releaseSlot frees the slot of a validator's handshake at once, because its budget limits the rate of those.
-func (table *handshakeTable) releaseSlot(released *handshakeSlot) {
+// freeSlot frees the slot of a validator's handshake at once, because its budget limits the rate of those.
+func (table *handshakeTable) freeSlot(finished *handshakeSlot) {
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
-	table.removeSlots(func(slot *handshakeSlot) bool { return slot == released })
+	table.removeSlots(func(slot *handshakeSlot) bool { return slot == finished })
 }
 
 // finishSlot keeps the slot of a failed handshake until minHandshakeSlotTime has passed.

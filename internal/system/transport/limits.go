@@ -6,7 +6,7 @@ import "time"
 const (
 	MaxMeshFrameSize = 4 << 20
 	MaxMeshQueueSize = 8 << 20
-	// MaxGossipFrameSize holds the largest certificate, and the relayed partial signatures of the heaviest member.
+	// MaxGossipFrameSize holds the largest certificate, and the proxied partial signatures of the heaviest member.
 	MaxGossipFrameSize = 288 << 10
 	MaxGossipQueueSize = 4 << 20
 

@@ -58,7 +58,7 @@ func (q *sendQueue) pop() (payload segments) {
 		payloads[0] = segments{}
 		q.payloads[priority] = payloads[1:]
 		if len(payloads) == 1 {
-			q.payloads[priority] = nil // releases the backing array
+			q.payloads[priority] = nil // frees the backing array
 		}
 		q.size -= payload.computeSize() + queueEntryOverhead
 		return payload

@@ -18,9 +18,9 @@ func (c *Conn) Receive() ([]byte, error) {
 	}
 	c.lockReader()
 	defer c.unlockReader()
-	if c.releaseLargeFrameSlot != nil {
-		c.releaseLargeFrameSlot()
-		c.releaseLargeFrameSlot = nil
+	if c.freeLargeFrameSlot != nil {
+		c.freeLargeFrameSlot()
+		c.freeLargeFrameSlot = nil
 	}
 	for {
 		received, err := c.reader.readFrame(c.admitFrame)
@@ -79,9 +79,9 @@ func (c *Conn) acquireLargeFrameSlot() error {
 	case <-c.ctx.Done():
 		return context.Cause(c.ctx)
 	}
-	held, release := context.WithCancel(c.ctx)
+	held, free := context.WithCancel(c.ctx)
 	context.AfterFunc(held, func() { <-slots })
-	c.releaseLargeFrameSlot = release
+	c.freeLargeFrameSlot = free
 	c.largeFrameTicks.Store(1)
 	return nil
 }

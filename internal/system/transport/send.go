@@ -145,7 +145,7 @@ func (s *sendState) hasControlFrame() bool {
 	return len(s.queue.payloads[PriorityControl]) > 0 || slices.Contains(s.isDue[:], true)
 }
 
-// finishFrame releases the payload that the writer has encrypted.
+// finishFrame frees the payload that the writer has encrypted.
 func (c *Conn) finishFrame() {
 	c.unwritten = segments{}
 	c.sendMutex.Lock()

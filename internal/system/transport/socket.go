@@ -86,7 +86,7 @@ func (s *socket) readHandshake(buffer []byte) (int, error) {
 	if s.handshakeBytes == maxHandshakeBytes {
 		return 0, fmt.Errorf("handshake exceeds %d bytes", maxHandshakeBytes)
 	}
-	s.permit.release()
+	s.permit.free()
 	count, err := s.device.Read(buffer[:min(len(buffer), maxHandshakeBytes-s.handshakeBytes)])
 	s.counters.bytesReceived.Add(uint64(count))
 	s.handshakeBytes += count
@@ -138,7 +138,7 @@ var batchPool = sync.Pool{New: func() any { return bytes.NewBuffer(make([]byte, 
 // key update. It then holds a lock that a sharedWriter needs, so a peer that does not read must not make it wait.
 func (s *socket) Write(record []byte) (int, error) {
 	if s.spendBudget == nil {
-		s.permit.release()
+		s.permit.free()
 		return s.countWrite(s.device.Write(record))
 	}
 	s.writeMutex.Lock()

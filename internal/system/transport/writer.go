@@ -109,14 +109,14 @@ func (c *Conn) writeWithoutBlocking(priority Priority) {
 			isBlocked, err = c.socket.tryFlush()
 		}
 		if err == nil && !isBlocked && len(c.unwritten.first) == 0 {
-			c.releaseWriter()
+			c.yieldWriter()
 			return
 		}
 	}
 }
 
-// releaseWriter passes what remains to the shared writers.
-func (c *Conn) releaseWriter() {
+// yieldWriter passes what remains to the shared writers.
+func (c *Conn) yieldWriter() {
 	c.sendMutex.Lock()
 	defer c.sendMutex.Unlock()
 	state := &c.sendState
@@ -143,7 +143,7 @@ func (c *Conn) writeAndBlock(err error) {
 			c.closeGracefully()
 			return
 		case isEmpty:
-			c.releaseWriter()
+			c.yieldWriter()
 			return
 		}
 		var needsDrain bool

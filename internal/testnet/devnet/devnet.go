@@ -1,6 +1,6 @@
 // Package devnet runs a whole network on one machine, one `tuvara run` process per validator.
 //
-// It only starts processes, announces epochs, releases rounds, injects faults and observes: it relays no message and takes
+// It only starts processes, announces epochs, releases rounds, injects faults and observes: it forwards no message and takes
 // no decision for the nodes. Its subpackages are shared with the multi-host testnet.
 package devnet
 

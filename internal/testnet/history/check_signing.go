@@ -83,7 +83,7 @@ func (e *epochChecker) checkConsistentSigning() {
 }
 
 // checkDurableMessages checks the premise of G5: a member keeps each of its messages that any node has shown. Only a
-// later round change replaces one.
+// later view change replaces one.
 func (e *epochChecker) checkDurableMessages() {
 	shown := map[validatorID][]observation[reference.SignedMessage]{}
 	for reply := range e.transcripts.visitReplies {

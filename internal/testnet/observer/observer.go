@@ -1,7 +1,7 @@
 // Package observer drives a running test network through its HTTP API, as the validators' chain nodes
 // would: it announces epochs, releases rounds, follows the ceremonies and verifies their results.
 //
-// It relays nothing between nodes and decides nothing for them. Every call is recorded in the history and
+// It forwards nothing between nodes and decides nothing for them. Every call is recorded in the history and
 // has a timeout, and a node that does not reply never delays the calls to another.
 package observer
 

@@ -15,7 +15,7 @@ var strategyGroups = [][]string{
 	{"bad_share_for_one", "bad_share_for_many", "malformed_dealing/commitment_off_curve", "rogue_key", "commitments_outside_subgroup",
 		"two_dealings", "alternating_dealings", "withheld_dealing"},
 	{"equivocating_proposer", "censoring_proposer", "early_proposer", "silent_proposer", "late_proposer", "withheld_proposal_items"},
-	{"withheld_votes", "double_votes", "selective_delivery", "round_inflation"},
+	{"withheld_votes", "double_votes", "selective_delivery", "view_inflation"},
 	{"lying_clock", "false_complaint/valid_share", "invalid_reveals", "confirmation_and_abort", "withheld_outcome", "withheld_fetch_replies",
 		"false_inventories", "replay_from_another_epoch"},
 }

@@ -21,13 +21,13 @@ func (w *world) corruptNodes(malicious []*node, selectStrategy func() strategy) 
 		n.strategy = selectStrategy()
 	}
 	honest := w.listHonest()
-	relay := honest[0]
-	relay.skipsHistory = false
+	proxy := honest[0]
+	proxy.skipsHistory = false
 	for _, n := range honest[1:] {
-		n.addNeighbour(relay, false)
+		n.addNeighbour(proxy, false)
 		n.updateConnections()
 		if !n.skipsHistory {
-			relay = n
+			proxy = n
 		}
 	}
 }

@@ -133,7 +133,7 @@ func TestRandomChainPacedScenarios(t *testing.T) {
 	})
 	t.Logf("coverage:\n%s", counters)
 	paths := []string{
-		"block delivery checked", "change to chain pacing", "change to clock pacing", "partial signature relayed",
+		"block delivery checked", "change to chain pacing", "change to clock pacing", "partial signature proxied",
 		"released round signed after the epoch's end", "released round signed with a wrong clock",
 		"round signed below a verified one", "rounds pruned",
 	}

@@ -51,7 +51,7 @@ func TestCollectorsNeedNoChainNode(t *testing.T) {
 
 func TestNoClockAndNoMaliciousMemberCausesASignature(t *testing.T) {
 	w, members := newLinkedWorld(14, 10)
-	for index, s := range []strategy{earlyRequests, relayAbuse, futurePartials} {
+	for index, s := range []strategy{earlyRequests, proxyAbuse, futurePartials} {
 		w.corruptNode(members[index], s, time.Second)
 	}
 	for index, n := range w.nodes {

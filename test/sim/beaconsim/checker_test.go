@@ -18,10 +18,10 @@ const (
 	settleTime      = 2 * time.Second
 	// retiredDeliveryTimeout applies if the mesh closes while the members wait for clocks, so that they wait twice.
 	retiredDeliveryTimeout = 2 * (deliveryTimeout + timing.RedialTime)
-	// A node relays its lowest missing round without a release, or its lowest relayWindowSize for relayWindowDuration after a
-	// relay has succeeded. That is 30 s, and the interval of the timer that notices their end.
-	relayWindowSize     = 16
-	relayWindowDuration = 40 * time.Second
+	// A node proxies its lowest missing round without a release, or its lowest proxyWindowSize for proxyWindowDuration after a
+	// proxy has succeeded. That is 30 s, and the interval of the timer that notices their end.
+	proxyWindowSize     = 16
+	proxyWindowDuration = 40 * time.Second
 	// repairTimeout exceeds the longest backoff.
 	repairTimeout = 6 * time.Minute
 )
@@ -169,22 +169,22 @@ func (w *world) checkSentMessage(n *node, route beacon.Route, message beacon.Mes
 	if message.Kind == beacon.KindRequest && message.Unconnected != nil && !route.IsMesh {
 		n.process.isSubscribed[message.Key] = true
 	}
-	if message.Kind != beacon.KindPartial && message.Kind != beacon.KindRelayedPartial {
+	if message.Kind != beacon.KindPartial && message.Kind != beacon.KindProxiedPartial {
 		return
 	}
 	epoch := w.findEpoch(message.Epoch)
 	switch {
-	case message.Kind == beacon.KindRelayedPartial && !route.IsMesh:
-		w.checkLinkRelay(n, epoch, message)
+	case message.Kind == beacon.KindProxiedPartial && !route.IsMesh:
+		w.checkLinkProxy(n, epoch, message)
 		if !w.findNode(route.Peer).isMalicious {
-			w.counters["partial signature relayed on a link to an honest node"]++
+			w.counters["partial signature proxied on a link to an honest node"]++
 		}
 	case !route.IsMesh || epoch.announcement.Position(route.Peer) == 0:
 		w.reportViolation(n, "a partial signature of %v is sent outside the committee's mesh", message.Key)
-	case message.Kind == beacon.KindRelayedPartial:
-		w.counters["partial signature relayed"]++
+	case message.Kind == beacon.KindProxiedPartial:
+		w.counters["partial signature proxied"]++
 		if !epoch.isValidPartial(message.Round, message.Signer, message.Partial) {
-			w.reportViolation(n, "an invalid partial signature of %v is relayed", message.Key)
+			w.reportViolation(n, "an invalid partial signature of %v is proxied", message.Key)
 		}
 	case n.isStandby:
 		w.reportViolation(n, "round %v is signed in standby", message.Key)
@@ -197,27 +197,27 @@ func (w *world) checkSentMessage(n *node, route beacon.Route, message beacon.Mes
 	}
 }
 
-// checkLinkRelay allows a partial signature outside the mesh only if it is valid. A clock-paced round must be due on the sender.
+// checkLinkProxy allows a partial signature outside the mesh only if it is valid. A clock-paced round must be due on the sender.
 // A chain-paced one must be released on it, or be among its lowest missing ones. An honest signer needs the release.
-func (w *world) checkLinkRelay(n *node, epoch *chainEpoch, message beacon.Message) {
-	w.counters["partial signature relayed on a link"]++
+func (w *world) checkLinkProxy(n *node, epoch *chainEpoch, message beacon.Message) {
+	w.counters["partial signature proxied on a link"]++
 	isEarly := !epoch.IsChainPaced() && message.Round > epoch.countDueRounds(n.clock.Now())
 	if !epoch.isValidPartial(message.Round, message.Signer, message.Partial) || isEarly || n.disk.epochs[epoch.Number].IsCancelled {
-		w.reportViolation(n, "a partial signature of %v is relayed on a link, but is invalid, early or cancelled", message.Key)
+		w.reportViolation(n, "a partial signature of %v is proxied on a link, but is invalid, early or cancelled", message.Key)
 	}
 	if epoch.IsChainPaced() && !epoch.members[message.Signer-1].isMalicious && message.Round > epoch.honestRelease {
-		w.reportViolation(n, "G11: an honest partial signature of %v is relayed on a link before its release", message.Key)
+		w.reportViolation(n, "G11: an honest partial signature of %v is proxied on a link before its release", message.Key)
 	}
 	isReleased := message.Round <= max(n.process.releases[epoch.Number], n.highestRounds[epoch.Number])
-	if epoch.IsChainPaced() && !isReleased && !n.isInRelayWindow(message.Key) {
-		w.reportViolation(n, "a partial signature of %v is relayed on a link, but is neither released nor among the lowest missing rounds", message.Key)
+	if epoch.IsChainPaced() && !isReleased && !n.isInProxyWindow(message.Key) {
+		w.reportViolation(n, "a partial signature of %v is proxied on a link, but is neither released nor among the lowest missing rounds", message.Key)
 	}
 }
 
-func (n *node) isInRelayWindow(key beacon.Key) bool {
+func (n *node) isInProxyWindow(key beacon.Key) bool {
 	remainingCount := 1
-	if n.world.Now().Sub(n.process.relayCompletedAt[key.Epoch]) < relayWindowDuration {
-		remainingCount = relayWindowSize
+	if n.world.Now().Sub(n.process.proxyCompletedAt[key.Epoch]) < proxyWindowDuration {
+		remainingCount = proxyWindowSize
 	}
 	for key.Round--; key.Round > 0 && remainingCount > 0; key.Round-- {
 		if signature := computeSignature(key, 0); n.process.verifiedAt[key].IsZero() && !n.process.loadedSignatures[string(signature[:])] {

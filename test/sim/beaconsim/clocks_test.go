@@ -24,25 +24,25 @@ func TestClockThatIsAheadCausesFewRequests(t *testing.T) {
 	}
 }
 
-// newRelayedWorld returns four members of which two run. Only a non-member connects them, which dials the last inboundCount.
-func newRelayedWorld(inboundCount int) (w *world, relay *node, members []*node) {
+// newProxiedWorld returns four members of which two run. Only a non-member connects them, which dials the last inboundCount.
+func newProxiedWorld(inboundCount int) (w *world, proxy *node, members []*node) {
 	w = newWorld(1, map[string]int{}, 5)
-	relay, members = w.nodes[0], w.nodes[1:]
+	proxy, members = w.nodes[0], w.nodes[1:]
 	for index, n := range members[:2] {
 		if index < 2-inboundCount {
-			w.addLink(n, relay, true)
+			w.addLink(n, proxy, true)
 		} else {
-			w.addLink(relay, n, true)
+			w.addLink(proxy, n, true)
 		}
 	}
 	w.blockConnections(members, func(_, _ int) bool { return true })
 	applyToEach(members[2:], (*node).crash, nil)
-	return w, relay, members
+	return w, proxy, members
 }
 
 func TestMemberWithOnlyAnInboundLinkSigns(t *testing.T) {
 	for inboundCount := range 2 {
-		w, _, members := newRelayedWorld(inboundCount)
+		w, _, members := newProxiedWorld(inboundCount)
 		epoch := w.startEpoch(members, time.Second)
 		require.NoError(t, w.run(time.Minute))
 		w.requireDelay(t, epoch, 30, w.listHonestRunningNodes(), deliveryTimeout)
@@ -51,7 +51,7 @@ func TestMemberWithOnlyAnInboundLinkSigns(t *testing.T) {
 }
 
 func TestMembersKeepTheirProvenTimeWithOnlyInboundLinks(t *testing.T) {
-	w, _, members := newRelayedWorld(2)
+	w, _, members := newProxiedWorld(2)
 	w.blockConnections(members, func(_, _ int) bool { return false })
 	epoch := w.startEpoch(members, time.Second)
 	require.NoError(t, w.run(30*time.Second))
@@ -60,7 +60,7 @@ func TestMembersKeepTheirProvenTimeWithOnlyInboundLinks(t *testing.T) {
 }
 
 func TestMembersThatHaveOnlyEverHadInboundLinksSign(t *testing.T) {
-	w, _, members := newRelayedWorld(2)
+	w, _, members := newProxiedWorld(2)
 	w.startEpoch(members, time.Second)
 	require.NoError(t, w.err)
 	err := w.run(time.Minute)
@@ -72,32 +72,32 @@ func TestMembersThatHaveOnlyEverHadInboundLinksSign(t *testing.T) {
 	require.KnownBug(t, "rounds-4", err)
 }
 
-// The member's clock jumps ahead, and one malicious peer dials it and agrees: the relay or the other signer.
+// The member's clock jumps ahead, and one malicious peer dials it and agrees: the proxy or the other signer.
 func TestOnePeerObtainsNoEarlySignatureOverAnInboundLink(t *testing.T) {
-	earlyRelays := strategy{"early relays", func(n *node, epoch *chainEpoch, _ uint64) (messages []beacon.Message) {
+	earlyProxies := strategy{"early proxies", func(n *node, epoch *chainEpoch, _ uint64) (messages []beacon.Message) {
 		position, dueRound := epoch.announcement.Position(n.id), epoch.countDueRounds(n.clock.Now())
 		for round := dueRound - 8; round <= dueRound; round++ {
 			key := epoch.getKey(round)
 			messages = append(messages, beacon.Message{Key: key, Kind: beacon.KindRequest, Unconnected: big.NewInt(math.MaxInt64)})
 			if slices.Contains(epoch.members, n) {
-				messages = append(messages, beacon.Message{Key: key, Kind: beacon.KindRelayedPartial, Signer: position, Partial: epoch.computePartial(key.Round, position)})
+				messages = append(messages, beacon.Message{Key: key, Kind: beacon.KindProxiedPartial, Signer: position, Partial: epoch.computePartial(key.Round, position)})
 			}
 		}
 		return messages
 	}}
 	for _, hadMesh := range []bool{false, true} {
-		for _, isRelayAhead := range []bool{false, true} {
-			w, relay, members := newRelayedWorld(1)
+		for _, isProxyAhead := range []bool{false, true} {
+			w, proxy, members := newProxiedWorld(1)
 			w.blockConnections(members, func(_, _ int) bool { return !hadMesh })
 			epoch := w.startEpoch(members, time.Second)
 			require.NoError(t, w.run(time.Minute))
 			w.blockConnections(members, func(_, _ int) bool { return true })
 			accomplice := members[0]
-			if isRelayAhead {
-				accomplice = relay
+			if isProxyAhead {
+				accomplice = proxy
 			}
 			w.addLink(accomplice, members[1], false)
-			w.corruptNode(accomplice, earlyRelays, time.Second)
+			w.corruptNode(accomplice, earlyProxies, time.Second)
 			require.NoError(t, w.run(time.Second))
 			accomplice.stepClock(time.Hour)
 			members[1].stepClock(time.Hour)

@@ -26,7 +26,7 @@ func TestThresholdMembersSignOnAnIncompleteMesh(t *testing.T) {
 				w.blockConnections(signers, c.isBlocked)
 				applyToEach(down, (*node).crash, nil)
 				for _, n := range malicious {
-					w.corruptNode(n, relayAbuse, time.Second)
+					w.corruptNode(n, proxyAbuse, time.Second)
 				}
 				epoch := w.startEpoch(members, period)
 				if period == chainPaced {
@@ -47,7 +47,7 @@ func TestThresholdMembersSignThroughNonMembers(t *testing.T) {
 		w.blockLinksBetween(members)
 		applyToEach(members[7:], (*node).crash, nil)
 		for _, n := range members[4:7] {
-			w.corruptNode(n, relayAbuse, time.Second)
+			w.corruptNode(n, proxyAbuse, time.Second)
 		}
 		epoch := w.startEpoch(members, period)
 		if period == chainPaced {
@@ -59,7 +59,7 @@ func TestThresholdMembersSignThroughNonMembers(t *testing.T) {
 	}
 }
 
-func TestRelaysThroughNonMembersResumeAfterARestart(t *testing.T) {
+func TestProxiesThroughNonMembersResumeAfterARestart(t *testing.T) {
 	w, members := newLinkedWorld(12, 4)
 	w.blockConnections(members, func(_, _ int) bool { return true })
 	w.blockLinksBetween(members)
@@ -111,13 +111,13 @@ func TestThresholdMembersSignOldRoundsThroughNonMembers(t *testing.T) {
 	}
 }
 
-func TestSubscriptionsCauseNoRelayWhileRoundsArrive(t *testing.T) {
-	futureRelays := strategy{"future relays", func(n *node, epoch *chainEpoch, current uint64) (messages []beacon.Message) {
+func TestSubscriptionsCauseNoProxyWhileRoundsArrive(t *testing.T) {
+	futureProxies := strategy{"future proxies", func(n *node, epoch *chainEpoch, current uint64) (messages []beacon.Message) {
 		position := epoch.announcement.Position(n.id)
 		for round := current + 1; round <= current+20; round++ {
 			key := epoch.getKey(round)
 			messages = append(messages, beacon.Message{Key: key, Kind: beacon.KindRequest, Unconnected: big.NewInt(math.MaxInt64)},
-				beacon.Message{Key: key, Kind: beacon.KindRelayedPartial, Signer: position, Partial: epoch.computePartial(key.Round, position)})
+				beacon.Message{Key: key, Kind: beacon.KindProxiedPartial, Signer: position, Partial: epoch.computePartial(key.Round, position)})
 		}
 		return messages
 	}}
@@ -126,26 +126,26 @@ func TestSubscriptionsCauseNoRelayWhileRoundsArrive(t *testing.T) {
 	w.startChainPacedEpoch(members)
 	require.NoError(t, w.runBlocks(1, time.Second))
 	for _, n := range members[:maliciousCount] {
-		w.corruptNode(n, futureRelays, time.Second)
+		w.corruptNode(n, futureProxies, time.Second)
 	}
 	require.NoError(t, w.runBlocks(20, time.Second))
-	if count := w.counters["partial signature relayed on a link"]; count > 0 {
-		t.Fatalf("%d partial signatures were relayed on links, expected 0", count)
+	if count := w.counters["partial signature proxied on a link"]; count > 0 {
+		t.Fatalf("%d partial signatures were proxied on links, expected 0", count)
 	}
 	require.NoError(t, w.run(time.Minute))
-	if count, limit := w.counters["partial signature relayed on a link to an honest node"], maliciousCount*2*len(w.links); count == 0 || count > limit {
-		t.Errorf("%d partial signatures were relayed on links during a halt, expected 1 to %d", count, limit)
+	if count, limit := w.counters["partial signature proxied on a link to an honest node"], maliciousCount*2*len(w.links); count == 0 || count > limit {
+		t.Errorf("%d partial signatures were proxied on links during a halt, expected 1 to %d", count, limit)
 	}
 }
 
-func TestStallRelaysFewRoundsOnLinks(t *testing.T) {
+func TestStallProxiesFewRoundsOnLinks(t *testing.T) {
 	const blockCount, maxRoundCount, signerCount = 128, 5, 3
 	w, members := newLinkedWorld(40, 10)
 	applyToEach(members[signerCount:], (*node).crash, nil)
 	w.startChainPacedEpoch(members)
 	require.NoError(t, w.runBlocks(blockCount, time.Second))
-	if count, limit := w.counters["partial signature relayed on a link"], maxRoundCount*signerCount*2*len(w.links); count == 0 || count > limit {
-		t.Errorf("%d partial signatures were relayed on links, expected 1 to %d", count, limit)
+	if count, limit := w.counters["partial signature proxied on a link"], maxRoundCount*signerCount*2*len(w.links); count == 0 || count > limit {
+		t.Errorf("%d partial signatures were proxied on links, expected 1 to %d", count, limit)
 	}
 }
 

@@ -148,10 +148,10 @@ type process struct {
 	loadedSignatures map[string]bool
 	// startedEpochs lists the chain-paced epochs of which this process holds a round.
 	startedEpochs []uint64
-	// isSubscribed marks the rounds whose partial signatures this process has requested on a link. relayCompletedAt holds for
+	// isSubscribed marks the rounds whose partial signatures this process has requested on a link. proxyCompletedAt holds for
 	// each epoch when it last verified one of them.
 	isSubscribed     map[beacon.Key]bool
-	relayCompletedAt map[uint64]time.Time
+	proxyCompletedAt map[uint64]time.Time
 }
 
 func (n *node) String() string {
@@ -163,7 +163,7 @@ func (n *node) start() {
 	p := &process{
 		node: n, sockets: map[beacon.Route]*socket{},
 		held: map[beacon.Key]bool{}, verifiedAt: map[beacon.Key]time.Time{}, releases: map[uint64]uint64{},
-		isSubscribed: map[beacon.Key]bool{}, relayCompletedAt: map[uint64]time.Time{},
+		isSubscribed: map[beacon.Key]bool{}, proxyCompletedAt: map[uint64]time.Time{},
 	}
 	p.loadedSignatures = map[string]bool{}
 	for _, signature := range n.disk.rounds {
@@ -260,7 +260,7 @@ func (p *process) handleVerifiedRound(key beacon.Key) {
 	n := p.node
 	p.verifiedAt[key] = n.clock.Now()
 	if p.isSubscribed[key] {
-		p.relayCompletedAt[key.Epoch] = n.world.Now()
+		p.proxyCompletedAt[key.Epoch] = n.world.Now()
 	}
 	n.highestRounds[key.Epoch] = max(n.highestRounds[key.Epoch], key.Round)
 	p.syncAfter(n.world.DrawDuration(0, n.world.maxCommitTime), func() {})

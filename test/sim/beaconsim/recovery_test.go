@@ -10,7 +10,7 @@ import (
 
 // Exactly t members run, and form a path. Two get their releases late. They are still producing one burst when another
 // makes a round older than the newest 64.
-func TestRoundKeepsItsRelaysDuringABurst(t *testing.T) {
+func TestRoundKeepsItsProxiesDuringABurst(t *testing.T) {
 	counters := sim.RunSeeds(t, sim.SeedRange{First: 40, Count: 8}, runBurstOnPath)
 	require.NoError(t, counters.RequireCoverage(10, "block delivery checked"))
 }
@@ -58,7 +58,7 @@ func TestLastRoundOfAnEndedEpochFollowsAHeal(t *testing.T) {
 		w.startChainPacedEpoch(w.nodes[:7])
 		require.NoError(t, w.runBlocks(1, time.Second))
 		// The members learn of the handover one at a time, so no two of them ever have a path between them. The non-members
-		// restart, because they would otherwise relay the partial signatures of the previous ones.
+		// restart, because they would otherwise proxy the partial signatures of the previous ones.
 		for index := range members {
 			w.partition(filterNodes(members, func(n *node) bool { return n != members[index] }))
 			applyToEach(w.nodes[:7], (*node).crash, (*node).start)()

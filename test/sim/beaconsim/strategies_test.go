@@ -56,9 +56,9 @@ var (
 		return messages
 	}}
 
-	// relayAbuse asks urgently for all partial signatures of past and future rounds, and claims a high round. Rarely it
-	// relays an invalid partial signature in another member's name, after which the receiver ignores it.
-	relayAbuse = strategy{"relay abuse", func(n *node, epoch *chainEpoch, current uint64) []beacon.Message {
+	// proxyAbuse asks urgently for all partial signatures of past and future rounds, and claims a high round. Rarely it
+	// proxies an invalid partial signature in another member's name, after which the receiver ignores it.
+	proxyAbuse = strategy{"proxy abuse", func(n *node, epoch *chainEpoch, current uint64) []beacon.Message {
 		random := n.world.Rand
 		messages := []beacon.Message{{Key: epoch.getKey(random.Uint64()), Kind: beacon.KindHighestRound}}
 		for _, round := range []uint64{random.Uint64N(current + 1), current, current + 1} {
@@ -68,7 +68,7 @@ var (
 		}
 		if random.IntN(4) == 0 {
 			messages = append(messages, beacon.Message{
-				Key: epoch.getKey(current), Kind: beacon.KindRelayedPartial, Signer: 1 + random.IntN(len(epoch.members)+1),
+				Key: epoch.getKey(current), Kind: beacon.KindProxiedPartial, Signer: 1 + random.IntN(len(epoch.members)+1),
 				Partial: make([]byte, epoch.getShareSize()),
 			})
 		}
@@ -86,7 +86,7 @@ var (
 	}}
 
 	strategies           = []strategy{silence, invalidPartials, invalidRounds, validToSome, earlyRequests}
-	chainPacedStrategies = slices.Concat(strategies, []strategy{relayAbuse, futurePartials})
+	chainPacedStrategies = slices.Concat(strategies, []strategy{proxyAbuse, futurePartials})
 )
 
 // corruptNode makes n follow s on all its connections once per interval, each time in a random epoch.

@@ -110,7 +110,7 @@ func TestRandomWeightedScenarios(t *testing.T) {
 	})
 	if checksCoverage && !sim.HasSeedOverride() {
 		require.NoError(t, counters.RequireCoverage(3, string(heavyFaults), string(lightFaults), "block delivery checked",
-			"delivery checked with exactly the threshold", "invalid partial found", "partial signature relayed", "round signed ahead"))
+			"delivery checked with exactly the threshold", "invalid partial found", "partial signature proxied", "round signed ahead"))
 	}
 }
 

@@ -23,7 +23,7 @@ var strategyGroups = [][]strategy{
 	{equivocatingProposer}, {censoringProposer}, {earlyProposer, wastefulProposer}, {silentProposer, lateProposer},
 	{doubleVotes}, {eagerVotes},
 	{confirmationAndAbort, abortAfterConfirmation, withheldOutcome},
-	{withheldVotes, selectiveDelivery, silence}, {invalidReveals, roundInflation}, {flood, paddedProposal}, {blockedAuthor, distinctViolations},
+	{withheldVotes, selectiveDelivery, silence}, {invalidReveals, viewInflation}, {flood, paddedProposal}, {blockedAuthor, distinctViolations},
 	{withheldFetchReplies, falseInventories, falseSummaries, falseHeldPrevotes}, {withheldProposalItems}, {dependentMessages}, lastingFloods, {lyingClock}, falseSources,
 }
 
@@ -49,8 +49,8 @@ type attacker struct {
 	dealing *ceremony.Message
 	// secondDealing caches the result of forgeSecondDealing.
 	secondDealing *ceremony.Message
-	// floodedRoundCount is the number of round changes that floods have signed.
-	floodedRoundCount uint32
+	// floodedViewCount is the number of view changes that floods have signed.
+	floodedViewCount uint32
 	// clockError is added to the time of day that the member tells its peers.
 	clockError time.Duration
 	// messageRewriters return a replacement for one of the member's own messages, or nil to drop it.

@@ -29,9 +29,9 @@ func (p *participant) checkNewMessages(records []store.Record) {
 				p.member, message.Kind, message.Author)
 		}
 		p.recordMessage(message)
-		p.traceEvent("member %d signs %s stage %d round %d subject %.8s", p.member, message.Kind, message.Stage, message.Round, message.Subject)
+		p.traceEvent("member %d signs %s stage %d view %d subject %.8s", p.member, message.Kind, message.Stage, message.View, message.Subject)
 		if p.isHonest() {
-			p.ledger.recordRound(message)
+			p.ledger.recordView(message)
 			p.checkSigningConditions(message)
 			p.checkCatchUp(message)
 		}
@@ -94,7 +94,7 @@ func (p *participant) checkAdoptedHistory() {
 		isHeld[message.Signature] = true
 	}
 	// Signing these kinds again cannot cause a conflict.
-	repeatableKinds := []ceremony.Kind{ceremony.KindComplaint, ceremony.KindReveal, ceremony.KindRoundChange}
+	repeatableKinds := []ceremony.Kind{ceremony.KindComplaint, ceremony.KindReveal, ceremony.KindViewChange}
 	for _, record := range p.witnessDisks[0] {
 		message := p.decodeRecord(record)
 		if message == nil || message.Author != p.member || isHeld[message.Signature] || slices.Contains(repeatableKinds, message.Kind) {
@@ -140,8 +140,8 @@ func (e *epoch) checkConflict(message *ceremony.Message) {
 	case earlier == nil:
 		e.ledger.sentBySlot[getSlot(message)] = message
 	case !e.ledger.mayConflict(message.Author) || message.Kind == ceremony.KindDealing:
-		e.reportViolation("G5 conflict: member %d sent a %s that conflicts with its %s (stage %d, round %d)",
-			message.Author, message.Kind, earlier.Kind, message.Stage, message.Round)
+		e.reportViolation("G5 conflict: member %d sent a %s that conflicts with its %s (stage %d, view %d)",
+			message.Author, message.Kind, earlier.Kind, message.Stage, message.View)
 	}
 }
 
@@ -151,11 +151,11 @@ func (e *epoch) checkAgreement(message *ceremony.Message) {
 	lock := e.ledger.locks[lockSlot]
 	switch message.Kind {
 	case ceremony.KindPrevote:
-		if lock != nil && lock.Round < message.Round && lock.Subject != message.Subject && !e.hasPrevoteQuorumSince(lock.Round, message) {
-			e.reportViolation("G1 lock: member %d prevoted in round %d against its lock of round %d", message.Author, message.Round, lock.Round)
+		if lock != nil && lock.View < message.View && lock.Subject != message.Subject && !e.hasPrevoteQuorumSince(lock.View, message) {
+			e.reportViolation("G1 lock: member %d prevoted in view %d against its lock of view %d", message.Author, message.View, lock.View)
 		}
 	case ceremony.KindPrecommit:
-		if lock == nil || lock.Round < message.Round {
+		if lock == nil || lock.View < message.View {
 			e.ledger.locks[lockSlot] = message
 		}
 		if lock != nil && lock.Subject != message.Subject {
@@ -168,16 +168,16 @@ func (e *epoch) checkAgreement(message *ceremony.Message) {
 			e.reportViolation("G1 confirmation: member %d confirmed %s, another member %s", message.Author, message.Subject, digest)
 		}
 		e.ledger.confirmedDigest = message.Subject
-	case ceremony.KindRoundChange:
-		e.markReached(pathRoundChange)
+	case ceremony.KindViewChange:
+		e.markReached(pathViewChange)
 	case ceremony.KindAbort:
 		e.markReached(pathAbort)
 	}
 }
 
-func (e *epoch) hasPrevoteQuorumSince(firstRound uint32, prevote *ceremony.Message) bool {
+func (e *epoch) hasPrevoteQuorumSince(firstView uint32, prevote *ceremony.Message) bool {
 	signed := getStatement(prevote)
-	for signed.round = firstRound; signed.round <= prevote.Round; signed.round++ {
+	for signed.view = firstView; signed.view <= prevote.View; signed.view++ {
 		if e.sumPossibleSigners(signed) >= e.quorum {
 			return true
 		}

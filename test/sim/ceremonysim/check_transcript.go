@@ -8,7 +8,7 @@ import (
 const (
 	// maxSurplusCount is how many messages of one kind and author a member may keep only as evidence.
 	maxSurplusCount = 4
-	// maxSupportedCount is how many values per round or ceremony the bounds allow honest members to support.
+	// maxSupportedCount is how many values per view or ceremony the bounds allow honest members to support.
 	maxSupportedCount = 3
 )
 
@@ -39,15 +39,15 @@ func (p *participant) checkTranscriptSize() {
 	for _, message := range transcript {
 		kindCounts[message.Kind]++
 	}
-	// Each of the two stages accepts round 0 to one round after the highest requested one.
-	voteLimit := 2 * int(p.ledger.highestRound+2) * maxSupportedCount
+	// Each of the two stages accepts view 0 to one view after the highest requested one.
+	voteLimit := 2 * int(p.ledger.highestView+2) * maxSupportedCount
 	itemLimit := 1 + kindCounts[ceremony.KindProposal.String()]
 	dealingCount := kindCounts[ceremony.KindDealing.String()]
 	limits := map[ceremony.Kind]int{
 		ceremony.KindDealing: itemLimit, ceremony.KindReport: itemLimit,
 		ceremony.KindComplaint: dealingCount, ceremony.KindReveal: dealingCount,
 		ceremony.KindProposal: voteLimit, ceremony.KindPrevote: voteLimit, ceremony.KindPrecommit: voteLimit,
-		ceremony.KindRoundChange: 2, ceremony.KindConfirmation: maxSupportedCount, ceremony.KindAbort: 1,
+		ceremony.KindViewChange: 2, ceremony.KindConfirmation: maxSupportedCount, ceremony.KindAbort: 1,
 	}
 	type source struct {
 		kind   ceremony.Kind

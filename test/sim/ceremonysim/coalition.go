@@ -89,7 +89,7 @@ func ReplaceEncryptionKeys(members []chain.Validator, strategyNames map[int][]st
 	}
 }
 
-// FindFirstProposer returns the member whose proposal counts in the first round of the dealings' agreement that has proposals.
+// FindFirstProposer returns the member whose proposal counts in the first view of the dealings' agreement that has proposals.
 func (config CoalitionConfig) FindFirstProposer() int {
 	return config.newCommittee().findProposer(ceremony.StageDealings, 0)
 }

@@ -23,7 +23,7 @@ const (
 	pathNonVoter             = "path/non_voter"
 	pathRecovery             = "path/recovery"
 	pathRetiredRecovery      = "path/recovery_in_retired_epoch"
-	pathRoundChange          = "path/round_change"
+	pathViewChange           = "path/view_change"
 	pathStandby              = "path/standby"
 	pathSubstitute           = "path/substitute_dealer"
 	pathSuccessAfterDeadline = "path/success_after_deadline"
@@ -40,7 +40,7 @@ const (
 func ListPaths() []string {
 	paths := []string{
 		pathAbort, pathAbsentMemberSucceeds, pathCatchUp, pathDisqualification, pathLockChange, pathNoCertificate,
-		pathRecovery, pathRetiredRecovery, pathRoundChange, pathStandby, pathSuccessAfterDeadline, pathUnsyncedDataLost,
+		pathRecovery, pathRetiredRecovery, pathViewChange, pathStandby, pathSuccessAfterDeadline, pathUnsyncedDataLost,
 		pathMissingLinks, pathBudgetExhausted, pathNonVoter, pathWorkerContention, pathSubstitute, pathKeyFromParts,
 	}
 	for _, kind := range []string{"invalid_dealing", "false_complaint", "conflicting_signatures"} {

@@ -43,8 +43,8 @@ func TestThresholdDealersCostFewBurnsBeyondTheDecision(t *testing.T) {
 						fault.install(s.getNode(member))
 					}
 					result := s.measureRun()
-					t.Logf("%d dealings, %d surplus burns, key %v, excess %v, round %d", s.countAgreedDealings(),
-						result.surplusBurnCount, result.timeToKey, result.excess, result.highestRound)
+					t.Logf("%d dealings, %d surplus burns, key %v, excess %v, view %d", s.countAgreedDealings(),
+						result.surplusBurnCount, result.timeToKey, result.excess, result.highestView)
 					if result.surplusBurnCount > fault.maxSurplusBurnCount || result.excess > fault.maxExcess || result.omittedDealerCount > 0 {
 						s.reportViolation("%d surplus burns, an excess of %v and %d absent healthy members, expected at most %d, %v and 0",
 							result.surplusBurnCount, result.excess, result.omittedDealerCount, fault.maxSurplusBurnCount, fault.maxExcess)

@@ -86,7 +86,7 @@ func TestWorstCasesFitTheTimeout(t *testing.T) {
 					s.timing.commitLatency = commitLatency
 					prepare(s)
 					s.requireSuccess()
-					t.Logf("%s: %.1f s, highest round %d", t.Name(), s.Now().Sub(ceremonyStart).Seconds(), s.ledger.highestRound)
+					t.Logf("%s: %.1f s, highest view %d", t.Name(), s.Now().Sub(ceremonyStart).Seconds(), s.ledger.highestView)
 					return s.violation
 				})
 			})

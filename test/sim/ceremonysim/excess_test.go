@@ -20,7 +20,7 @@ type excessScenario struct {
 	prepare func(*simulation)
 }
 
-// listLastProposers returns members whose failure changes no round of the first agreement.
+// listLastProposers returns members whose failure changes no view of the first agreement.
 func (s *simulation) listLastProposers(count int) []*node {
 	var nodes []*node
 	for _, member := range ceremony.ProposerOrder(s.ceremonyID, ceremony.StageDealings, s.memberCount)[s.memberCount-count:] {
@@ -171,8 +171,8 @@ func measureExcess(t *testing.T, scenario excessScenario, workerCount int, burn 
 		frameCounts = append(frameCounts, n.sentFrameCount)
 		byteCounts = append(byteCounts, n.sentByteCount)
 	}
-	t.Logf("%s: excess %.1f s, omitted %d dealers and %d complaints, round %d, median %d frames and %.1f MB, most %.1f MB", t.Name(),
-		result.excess.Seconds(), result.omittedDealerCount, result.omittedComplaintCount, result.highestRound,
+	t.Logf("%s: excess %.1f s, omitted %d dealers and %d complaints, view %d, median %d frames and %.1f MB, most %.1f MB", t.Name(),
+		result.excess.Seconds(), result.omittedDealerCount, result.omittedComplaintCount, result.highestView,
 		computePercentile(frameCounts, 50), float64(computePercentile(byteCounts, 50))/1e6, float64(slices.Max(byteCounts))/1e6)
 	return result
 }
@@ -229,7 +229,7 @@ func TestFirstAgreementOverlapsWithBurns(t *testing.T) {
 }
 
 // Without the objection to its value, the proposer wastes at least f burns.
-func TestWastefulProposerCostsOneRoundAndNoBurn(t *testing.T) {
+func TestWastefulProposerCostsOneViewAndNoBurn(t *testing.T) {
 	if excess, limit := measureExcess(t, findExcessScenario("attacks/wasteful_proposer"), 1, defaultTiming.burn).excess, 2*defaultTiming.burn; excess > limit {
 		t.Errorf("excess is %v, expected at most %v", excess, limit)
 	}

@@ -23,26 +23,26 @@ func (s *simulation) planSplit() bool {
 	return true
 }
 
-// splitVotes is the schedule that tests locks. In the rounds of a stage up to the first one with a precommit, and
+// splitVotes is the schedule that tests locks. In the views of a stage up to the first one with a precommit, and
 // sometimes in the next two, votes reach only a few members, so those lock or decide alone. One item arrives late, so
 // later proposers build another value.
 func (s *simulation) splitVotes() {
-	stage, lastRound := s.drawStage(), uint32(math.MaxUint32)
+	stage, lastView := s.drawStage(), uint32(math.MaxUint32)
 	s.getNode(s.drawMember()).delayItem(stage)
 	failedLotteryCount := drawElement[uint32](s.Scheduler, 0, 0, 1, 2)
 	s.sendHooks = append(s.sendHooks, func(_ *node, message *ceremony.Message) {
 		if message.Kind == ceremony.KindPrecommit && message.Stage == stage {
-			lastRound = min(lastRound, message.Round+failedLotteryCount)
+			lastView = min(lastView, message.View+failedLotteryCount)
 		}
 	})
 	recipientCounts := map[ceremony.Kind][]int{ceremony.KindPrevote: {1, 1, s.maxFaultyCount, s.memberCount - s.maxFaultyCount}, ceremony.KindPrecommit: {0, 1}}
 	recipients := map[statement][]int{}
 	s.dropRules = append(s.dropRules, func(recipient int, message *ceremony.Message) bool {
 		counts, isVote := recipientCounts[message.Kind]
-		if !isVote || message.Stage != stage || message.Round > lastRound {
+		if !isVote || message.Stage != stage || message.View > lastView {
 			return false
 		}
-		step := statement{kind: message.Kind, round: message.Round}
+		step := statement{kind: message.Kind, view: message.View}
 		if recipients[step] == nil {
 			recipients[step] = s.drawMembers(drawElement(s.Scheduler, counts...))
 		}
@@ -53,9 +53,9 @@ func (s *simulation) splitVotes() {
 // delayItem holds back the node's item until a member precommits in the stage.
 func (n *node) delayItem(stage ceremony.Stage) {
 	var item *ceremony.Message
-	isReleased := false
+	isDelivered := false
 	n.dropRules = append(n.dropRules, func(_ int, message *ceremony.Message) bool {
-		if isReleased || message.Kind != getItemKind(stage) || message.Author != n.member {
+		if isDelivered || message.Kind != getItemKind(stage) || message.Author != n.member {
 			return false
 		}
 		// A message replayed from another ceremony is not in the ledger.
@@ -63,8 +63,8 @@ func (n *node) delayItem(stage ceremony.Stage) {
 		return true
 	})
 	n.sendHooks = append(n.sendHooks, func(_ *node, message *ceremony.Message) {
-		if item != nil && !isReleased && message.Kind == ceremony.KindPrecommit && message.Stage == stage {
-			isReleased = true
+		if item != nil && !isDelivered && message.Kind == ceremony.KindPrecommit && message.Stage == stage {
+			isDelivered = true
 			outgoing := n.buildPacket([]*ceremony.Message{item}, 0)
 			for recipient := 1; recipient <= n.memberCount; recipient++ {
 				n.process.sendPacket(recipient, outgoing)

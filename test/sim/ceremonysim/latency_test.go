@@ -10,8 +10,8 @@ import (
 	"github.com/tuvara-chain/tuvara/test/sim"
 )
 
-// Every message takes longer than the initial round timeout of 2 s, which doubles only in round f+1.
-func TestDelayAboveRoundTimeoutCostsFewRounds(t *testing.T) {
+// Every message takes longer than the initial view timeout of 2 s, which doubles only in view f+1.
+func TestDelayAboveViewTimeoutCostsFewViews(t *testing.T) {
 	const memberCount = 19
 	for _, delay := range []time.Duration{2500 * time.Millisecond, 4 * time.Second, 7 * time.Second} {
 		t.Run(fmt.Sprint(delay), func(t *testing.T) {
@@ -19,9 +19,9 @@ func TestDelayAboveRoundTimeoutCostsFewRounds(t *testing.T) {
 				s := newStableSimulation(seed, memberCount, counters)
 				s.network.Conditions = sim.Conditions{MinDelay: delay, MaxDelay: delay + delay/4}
 				s.requireSuccess()
-				t.Logf("seed %d: %.1f s, highest round %d", seed, s.Now().Sub(ceremonyStart).Seconds(), s.ledger.highestRound)
-				if round := int(s.ledger.highestRound); round > s.faultLimit {
-					s.reportViolation("an agreement reached round %d, expected at most %d", round, s.faultLimit)
+				t.Logf("seed %d: %.1f s, highest view %d", seed, s.Now().Sub(ceremonyStart).Seconds(), s.ledger.highestView)
+				if view := int(s.ledger.highestView); view > s.faultLimit {
+					s.reportViolation("an agreement reached view %d, expected at most %d", view, s.faultLimit)
 				}
 				return s.violation
 			})

@@ -47,17 +47,17 @@ type ledger struct {
 	// decisions holds the value that the Byzantine members could complete a precommit quorum for.
 	decisions       map[ceremony.Stage]chain.Hash
 	confirmedDigest chain.Hash
-	// highestRound is the highest round in a message that an honest member signed.
-	highestRound uint32
-	// prevoteRounds holds the last round of each stage in which an honest member prevoted.
-	prevoteRounds map[ceremony.Stage]uint32
+	// highestView is the highest view in a message that an honest member signed.
+	highestView uint32
+	// prevoteViews holds the last view of each stage in which an honest member prevoted.
+	prevoteViews map[ceremony.Stage]uint32
 }
 
 // statement is the content of a message apart from its author and body.
 type statement struct {
 	kind    ceremony.Kind
 	stage   ceremony.Stage
-	round   uint32
+	view    uint32
 	subject chain.Hash
 }
 
@@ -69,7 +69,7 @@ type slot struct {
 
 func newLedger() ledger {
 	return ledger{
-		dealings: map[int][]*ceremony.Message{}, inclusions: newInclusionLedgers(), prevoteRounds: map[ceremony.Stage]uint32{},
+		dealings: map[int][]*ceremony.Message{}, inclusions: newInclusionLedgers(), prevoteViews: map[ceremony.Stage]uint32{},
 		byzantine: map[int]bool{}, followsRunbook: map[int]bool{}, faultyDealers: map[int]bool{},
 		bySignature: map[chain.Signature]*ceremony.Message{}, byHash: map[chain.Hash]*ceremony.Message{},
 		values: map[chain.Hash][]byte{}, isSent: map[*ceremony.Message]bool{}, sentBySlot: map[slot]*ceremony.Message{},
@@ -77,10 +77,10 @@ func newLedger() ledger {
 	}
 }
 
-func (l *ledger) recordRound(message *ceremony.Message) {
-	l.highestRound = max(l.highestRound, message.Round)
+func (l *ledger) recordView(message *ceremony.Message) {
+	l.highestView = max(l.highestView, message.View)
 	if message.Kind == ceremony.KindPrevote {
-		l.prevoteRounds[message.Stage] = max(l.prevoteRounds[message.Stage], message.Round)
+		l.prevoteViews[message.Stage] = max(l.prevoteViews[message.Stage], message.View)
 	}
 }
 
@@ -93,12 +93,12 @@ func (l *ledger) isAgreed(dealing *ceremony.Message) bool {
 }
 
 func getStatement(message *ceremony.Message) statement {
-	return statement{message.Kind, message.Stage, message.Round, message.Subject}
+	return statement{message.Kind, message.Stage, message.View, message.Subject}
 }
 
 // getSlot gives a confirmation and an abort of one author the same slot.
 func getSlot(message *ceremony.Message) slot {
-	key := slot{statement{kind: message.Kind, stage: message.Stage, round: message.Round}, message.Author}
+	key := slot{statement{kind: message.Kind, stage: message.Stage, view: message.View}, message.Author}
 	switch message.Kind {
 	case ceremony.KindComplaint, ceremony.KindReveal:
 		key.subject = message.Subject
@@ -137,7 +137,7 @@ func (c *committee) decodeRecord(record store.Record) *ceremony.Message {
 	signed := decodeStoredMessage(record).GetMessage()
 	message := &ceremony.Message{
 		Kind: ceremony.Kind(signed.GetKind()), Author: int(signed.GetAuthor()), Stage: ceremony.Stage(signed.GetStage()),
-		Round: signed.GetRound(), Form: ceremony.BodyForm(signed.GetBodyForm()), Body: signed.GetBody(), Signature: chain.Signature(signed.GetSignature()),
+		View: signed.GetView(), Form: ceremony.BodyForm(signed.GetBodyForm()), Body: signed.GetBody(), Signature: chain.Signature(signed.GetSignature()),
 	}
 	copy(message.Subject[:], signed.GetSubject())
 	return message

@@ -12,7 +12,7 @@ import (
 	"github.com/tuvara-chain/tuvara/test/sim"
 )
 
-// runForEachStage passes test the proposer order of a stage. It uses version 1, whose first rounds follow that order.
+// runForEachStage passes test the proposer order of a stage. It uses version 1, whose first views follow that order.
 func runForEachStage(t *testing.T, test func(s *simulation, stage ceremony.Stage, proposers []int) error) {
 	sim.RunSeeds(t, sim.SeedRange{Count: 4}, func(seed uint64, counters sim.Counters) error {
 		spec := committeeSpec{protocolVersion: chain.ProtocolVersion, memberCount: 7, timeout: fullTimeout}
@@ -23,16 +23,16 @@ func runForEachStage(t *testing.T, test func(s *simulation, stage ceremony.Stage
 	})
 }
 
-// Every member precommits in round 0, but no precommit arrives, so a member that then loses its disk cannot recover
-// its own. It stays correct for the checks, so a prevote for the other value of round 1 violates its lock.
+// Every member precommits in view 0, but no precommit arrives, so a member that then loses its disk cannot recover
+// its own. It stays correct for the checks, so a prevote for the other value of view 1 violates its lock.
 func TestEmptyDiskRegainsLockFromPrevoteQuorum(t *testing.T) {
 	runForEachStage(t, func(s *simulation, stage ceremony.Stage, proposers []int) error {
 		target := s.getNode(proposers[len(proposers)-1])
 		s.dropRules = append(s.dropRules, func(recipient int, message *ceremony.Message) bool {
-			// With the omitted item, the target would refuse the value of round 1 as wasteful even without a lock.
+			// With the omitted item, the target would refuse the value of view 1 as wasteful even without a lock.
 			isOmitted := message.Kind == getItemKind(stage) && message.Author == proposers[1]
-			return (message.Kind == ceremony.KindPrecommit && message.Stage == stage && message.Round == 0) ||
-				(isOmitted && recipient == target.member && s.ledger.highestRound == 1)
+			return (message.Kind == ceremony.KindPrecommit && message.Stage == stage && message.View == 0) ||
+				(isOmitted && recipient == target.member && s.ledger.highestView == 1)
 		})
 		s.isDropUnnoticed = true
 		s.getNode(proposers[1]).makeMalicious(strategy{censoringProposer.name, func(a attack) {
@@ -43,7 +43,7 @@ func TestEmptyDiskRegainsLockFromPrevoteQuorum(t *testing.T) {
 				return a.forgeProposal(proposal, slices.Delete(slices.Collect(slices.Chunk(proposal.Body, hashSize)), a.member-1, a.member))
 			})
 			a.observeKind(ceremony.KindProposal, func(proposal *ceremony.Message) {
-				if proposal.Stage == stage && proposal.Round == 1 {
+				if proposal.Stage == stage && proposal.View == 1 {
 					s.After(0, func() { target.rollBackDisk(nil, 0) })
 				}
 			})
@@ -53,7 +53,7 @@ func TestEmptyDiskRegainsLockFromPrevoteQuorum(t *testing.T) {
 	})
 }
 
-// One member alone sees the prevote quorum of round 0, and no sync repairs that. An item arrives after round 0, so
+// One member alone sees the prevote quorum of view 0, and no sync repairs that. An item arrives after view 0, so
 // a proposer without the quorum would build another value.
 func TestNextProposerLearnsLockWithoutSync(t *testing.T) {
 	runForEachStage(t, func(s *simulation, stage ceremony.Stage, proposers []int) error {
@@ -64,17 +64,17 @@ func TestNextProposerLearnsLockWithoutSync(t *testing.T) {
 		s.timing.dealingWindow = 500 * time.Millisecond
 		s.getNode(proposers[3]).delayItem(stage)
 		var values []chain.Hash
-		hasRoundEnded := false
+		hasViewEnded := false
 		s.sendHooks = append(s.sendHooks, func(_ *node, message *ceremony.Message) {
-			hasRoundEnded = hasRoundEnded || (message.Kind == ceremony.KindRoundChange && message.Stage == stage)
+			hasViewEnded = hasViewEnded || (message.Kind == ceremony.KindViewChange && message.Stage == stage)
 			if message.Kind == ceremony.KindProposal && message.Stage == stage {
 				values = append(values, message.Subject)
 			}
 		})
 		s.dropRules = append(s.dropRules, func(recipient int, message *ceremony.Message) bool {
-			// With the precommits, the forwarded quorum could decide round 0.
+			// With the precommits, the forwarded quorum could decide view 0.
 			isPrecommit := message.Kind == ceremony.KindPrecommit && message.Author != proposers[2]
-			return message.Stage == stage && (isPrecommit || (message.Kind == ceremony.KindPrevote && !hasRoundEnded && recipient != proposers[2]))
+			return message.Stage == stage && (isPrecommit || (message.Kind == ceremony.KindPrevote && !hasViewEnded && recipient != proposers[2]))
 		})
 		if !s.runUntil(ceremonyStart.Add(time.Minute), func() bool { return len(values) == 2 }) || values[0] != values[1] {
 			return fmt.Errorf("the first proposals of stage %d are %v, expected the locked value twice", stage, values)

@@ -17,7 +17,7 @@ import (
 
 // lotteryAttack aims at one honest victim, whose prevote every quorum needs because the malicious members withhold theirs.
 type lotteryAttack struct {
-	*roundSplitter
+	*viewSplitter
 	// nonVictims holds the other honest members.
 	nonVictims []int
 }
@@ -29,7 +29,7 @@ func requireNoFailedLottery(t *testing.T, install func(*lotteryAttack), furtherP
 			t.Run(fmt.Sprintf("version_%d/%s", version, text), func(t *testing.T) {
 				sim.RunSeeds(t, sim.SeedRange{Count: 9}, func(seed uint64, counters sim.Counters) error {
 					result := measureLotteryAttack(version, seed, counters, text, install)
-					t.Logf("seed %d: delay %v, round %d", seed, result.getDelay(), result.highestRound)
+					t.Logf("seed %d: delay %v, view %d", seed, result.getDelay(), result.highestView)
 					return cmp.Or(result.violation, result.checkLotteries())
 				})
 			})
@@ -46,9 +46,9 @@ func measureLotteryAttack(version uint32, seed uint64, counters sim.Counters, te
 	setup.orderHonestMembers()
 	setup.removeHonestLinks()
 	setup.configureHonestMachines()
-	splitter := &roundSplitter{planSetup: setup, reserves: map[ceremony.Stage][]*ceremony.Message{}}
+	splitter := &viewSplitter{planSetup: setup, reserves: map[ceremony.Stage][]*ceremony.Message{}}
 	for _, member := range setup.faulty {
-		s.getNode(member).makeMalicious(withheldVotes, withheldFetchReplies, silentProposer, strategy{"round_splitter", splitter.installStrategy})
+		s.getNode(member).makeMalicious(withheldVotes, withheldFetchReplies, silentProposer, strategy{"view_splitter", splitter.installStrategy})
 	}
 	s.victim = setup.honest[s.quorum-1]
 	install(&lotteryAttack{splitter, setup.honest[:s.quorum-1]})
@@ -99,13 +99,13 @@ func (l *lotteryAttack) splitSecondStage() {
 	})
 }
 
-// hideLocks completes each round's prevote quorum at the victim alone, as the others enter the next round.
+// hideLocks completes each view's prevote quorum at the victim alone, as the others enter the next view.
 func (l *lotteryAttack) hideLocks() {
 	l.splitSecondStage()
 	var supported *ceremony.Message
 	l.observeCount(ceremony.KindPrevote, l.quorum-l.faultLimit, func(prevote *ceremony.Message) { supported = prevote })
-	l.observeCount(ceremony.KindRoundChange, 1, func(request *ceremony.Message) { l.sendFromNearest(l.nonVictims, l.forgeForAll(request)...) })
-	l.observeCount(ceremony.KindRoundChange, l.quorum-1, func(*ceremony.Message) { l.sendFromNearest([]int{l.victim}, l.forgeForAll(supported)...) })
+	l.observeCount(ceremony.KindViewChange, 1, func(request *ceremony.Message) { l.sendFromNearest(l.nonVictims, l.forgeForAll(request)...) })
+	l.observeCount(ceremony.KindViewChange, l.quorum-1, func(*ceremony.Message) { l.sendFromNearest([]int{l.victim}, l.forgeForAll(supported)...) })
 }
 
 // splitFirstStage gives a dealing to one member, just before the first prevotes.
@@ -114,16 +114,16 @@ func (l *lotteryAttack) splitFirstStage(holder int) {
 		l.sendFromNearest([]int{holder}, l.reserves[ceremony.StageDealings][0])
 	})
 	for _, a := range l.attacks {
-		a.addStrategy(roundInflation)
+		a.addStrategy(viewInflation)
 	}
 }
 
 // contestDealers gives one more dealer's second dealing to all but the victim, just before each lottery's proposals.
 func (l *lotteryAttack) contestDealers() {
 	l.splitFirstStage(l.victim)
-	l.observeCount(ceremony.KindRoundChange, l.quorum-l.faultLimit, func(request *ceremony.Message) {
+	l.observeCount(ceremony.KindViewChange, l.quorum-l.faultLimit, func(request *ceremony.Message) {
 		// The members with even indexes have published their dealings.
-		if index := 2 * int(request.Round-1); request.Stage == ceremony.StageDealings && index < len(l.attacks) {
+		if index := 2 * int(request.View-1); request.Stage == ceremony.StageDealings && index < len(l.attacks) {
 			l.After(200*time.Millisecond, func() { l.sendFromNearest(l.nonVictims, l.attacks[index].forgeSecondDealing()) })
 		}
 	})
@@ -158,8 +158,8 @@ func TestSecondDealingAtWinnerAloneFailsNoLottery(t *testing.T) {
 		l.blockLinksToWinners()
 		l.splitFirstStage(l.nonVictims[0])
 		winner := l.findProposer(ceremony.StageDealings, 0)
-		l.observeCount(ceremony.KindRoundChange, l.quorum-l.faultLimit, func(request *ceremony.Message) {
-			if request.Stage == ceremony.StageDealings && int(request.Round) == l.countLeaderlessRounds() {
+		l.observeCount(ceremony.KindViewChange, l.quorum-l.faultLimit, func(request *ceremony.Message) {
+			if request.Stage == ceremony.StageDealings && int(request.View) == l.countLeaderlessViews() {
 				l.After(100*time.Millisecond, func() { l.sendFromNearest([]int{winner}, l.attacks[0].forgeSecondDealing()) })
 			}
 		})
@@ -177,7 +177,7 @@ func TestHiddenLocksFailNoLotteryOnSlowDisks(t *testing.T) {
 }
 
 func TestDistantMemberFailsNoLottery(t *testing.T) {
-	distant := mustSucceed(parsePlan("split_rounds=half missing_links=2 leading/1=0 leading/2=0 slow_link=200ms rounds=round_inflation"))
+	distant := mustSucceed(parsePlan("split_views=half missing_links=2 leading/1=0 leading/2=0 slow_link=200ms views=view_inflation"))
 	result := runTrial(trial{protocolVersion: chain.ProtocolVersion2, memberCount: 25, workerCount: 16, plan: distant, seed: 8})
 	require.NoError(t, result.violation)
 	require.KnownBug(t, "K16", result.checkLotteries())

@@ -28,11 +28,11 @@ func TestFirstLotteryWithHonestWinnerDecides(t *testing.T) {
 			// The timeout is part of the ceremony ID, so each seed draws other tickets.
 			spec := committeeSpec{protocolVersion: base.protocolVersion, memberCount: base.memberCount, timeout: fullTimeout + time.Duration(seed)*time.Second}
 			s := newTimedSimulation(seed, spec, timing, counters)
-			setup := &planSetup{simulation: s, plan: plan{"missing_links": "2", "split_rounds": "half"}}
+			setup := &planSetup{simulation: s, plan: plan{"missing_links": "2", "split_views": "half"}}
 			setup.faulty = s.listFirstProposers(ceremony.StageReports)
 			setup.installFaults()
 			result := s.measureRun()
-			t.Logf("seed %d: delay %.2f s, excess %.2f s, rounds %v", seed, result.getDelay().Seconds(), result.excess.Seconds(), s.ledger.prevoteRounds)
+			t.Logf("seed %d: delay %.2f s, excess %.2f s, views %v", seed, result.getDelay().Seconds(), result.excess.Seconds(), s.ledger.prevoteViews)
 			mutex.Lock()
 			delays = append(delays, result.getDelay())
 			mutex.Unlock()
@@ -49,8 +49,8 @@ func TestFirstLotteryWithHonestWinnerDecides(t *testing.T) {
 // Every quorum needs the slow members, whose timers start and run differently from the others'.
 func TestSlowDisksFailNoLotteryWithHonestWinner(t *testing.T) {
 	for _, slow := range []string{"last", "f", "all_but_one"} {
-		for _, attack := range []string{"", "rounds=round_inflation split_rounds.proposals=valid split_rounds.delay=200ms"} {
-			text := "split_rounds=half missing_links=2 leading/1=0 leading/2=0 slow_commit=200ms slow_commit.on=" + slow + " " + attack
+		for _, attack := range []string{"", "views=view_inflation split_views.proposals=valid split_views.delay=200ms"} {
+			text := "split_views=half missing_links=2 leading/1=0 leading/2=0 slow_commit=200ms slow_commit.on=" + slow + " " + attack
 			base := trial{protocolVersion: chain.ProtocolVersion2, memberCount: 25, workerCount: 16, plan: mustSucceed(parsePlan(text))}
 			for _, result := range runPlanSeeds(t, base, sim.SeedRange{First: 3, Count: 6}) {
 				if result.failedLotteryCount > 0 {

@@ -23,11 +23,11 @@ func TestDecoyVotersDoNotHideWhatOneMemberRequires(t *testing.T) {
 			spec := committeeSpec{protocolVersion: base.protocolVersion, memberCount: base.memberCount, timeout: fullTimeout + time.Duration(seed)*time.Second}
 			s := newTimedSimulation(seed, spec, defaultTiming, counters)
 			s.network.Conditions.ExtraDelay = sim.GetRegionDelay
-			splitter := &roundSplitter{planSetup: &planSetup{simulation: s, plan: plan{}}, reserves: map[ceremony.Stage][]*ceremony.Message{}}
+			splitter := &viewSplitter{planSetup: &planSetup{simulation: s, plan: plan{}}, reserves: map[ceremony.Stage][]*ceremony.Message{}}
 			splitter.faulty = s.listFirstProposers(ceremony.StageReports)
 			splitter.orderHonestMembers()
 			for _, member := range splitter.faulty {
-				s.getNode(member).makeMalicious(withheldVotes, withheldFetchReplies, strategy{"round_splitter", splitter.installStrategy})
+				s.getNode(member).makeMalicious(withheldVotes, withheldFetchReplies, strategy{"view_splitter", splitter.installStrategy})
 			}
 			holders := splitter.honest[:min(4, s.faultLimit/4)]
 			reportCount := 0
@@ -45,18 +45,18 @@ func TestDecoyVotersDoNotHideWhatOneMemberRequires(t *testing.T) {
 					}
 				case message.Kind == ceremony.KindPrevote && message.Stage == ceremony.StageReports:
 					for _, a := range splitter.attacks {
-						if message.Round == 0 && slices.Contains(holders, author.member) {
+						if message.View == 0 && slices.Contains(holders, author.member) {
 							a.broadcastMessages(a.forgeMessage(*message))
 						}
 					}
 				}
 			})
 			result := s.measureRun()
-			lastRound := int(s.ledger.prevoteRounds[ceremony.StageReports])
+			lastView := int(s.ledger.prevoteViews[ceremony.StageReports])
 			limit := s.findFirstHonestWin(ceremony.StageReports)
-			t.Logf("seed %d: delay %v, round %d, limit %d", seed, result.getDelay(), lastRound, limit)
-			if lastRound > limit {
-				t.Errorf("seed %d: the second stage reached round %d, expected at most round %d", seed, lastRound, limit)
+			t.Logf("seed %d: delay %v, view %d, limit %d", seed, result.getDelay(), lastView, limit)
+			if lastView > limit {
+				t.Errorf("seed %d: the second stage reached view %d, expected at most view %d", seed, lastView, limit)
 			}
 			return result.violation
 		})

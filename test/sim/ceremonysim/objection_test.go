@@ -10,12 +10,12 @@ import (
 )
 
 // deliverDealingToOneMember makes the last f proposers malicious. Only one honest member receives the first one's
-// dealing before the others prevote, and they turn each request of that member into a round change.
+// dealing before the others prevote, and they turn each request of that member into a view change.
 func (s *simulation) deliverDealingToOneMember() (attacks []attack) {
 	lastProposers := s.listLastProposers(s.faultLimit + 1)
 	objector, malicious := lastProposers[0], lastProposers[1:]
 	for _, n := range malicious {
-		n.makeMalicious(roundInflation, strategy{withheldVotes.name, func(a attack) {
+		n.makeMalicious(viewInflation, strategy{withheldVotes.name, func(a attack) {
 			a.withholdKind(ceremony.KindPrevote)
 			a.withholdKind(ceremony.KindPrecommit)
 			attacks = append(attacks, a)
@@ -32,17 +32,17 @@ func (s *simulation) deliverDealingToOneMember() (attacks []attack) {
 	return attacks
 }
 
-func TestMemberThatIsReadyEarlyUsesUpNoRound(t *testing.T) {
+func TestMemberThatIsReadyEarlyUsesUpNoView(t *testing.T) {
 	s := newRegionalSimulation(0)
 	s.deliverDealingToOneMember()
 	s.RunFor(ceremonyStart.Sub(s.Now()) + s.timing.dealingWindow)
-	if round := s.ledger.highestRound; round > 1 || s.violation != nil {
-		t.Errorf("the highest request is for round %d and the violation is %v, expected at most round 1", round, s.violation)
+	if view := s.ledger.highestView; view > 1 || s.violation != nil {
+		t.Errorf("the highest request is for view %d and the violation is %v, expected at most view 1", view, s.violation)
 	}
 }
 
 func TestLoneObjectorDoesNotDefeatHonestProposers(t *testing.T) {
-	const maxRound = 2
+	const maxView = 2
 	sim.RunSeeds(t, sim.SeedRange{Count: 6}, func(seed uint64, _ sim.Counters) error {
 		s := newRegionalSimulation(seed)
 		// A second missing dealing keeps the objector waiting for as long as the others.
@@ -51,10 +51,10 @@ func TestLoneObjectorDoesNotDefeatHonestProposers(t *testing.T) {
 			_, isDecided := s.ledger.decisions[ceremony.StageDealings]
 			return isDecided
 		})
-		t.Logf("seed %d: round %d after %v", seed, s.ledger.highestRound, s.Now().Sub(ceremonyStart))
+		t.Logf("seed %d: view %d after %v", seed, s.ledger.highestView, s.Now().Sub(ceremonyStart))
 		var err error
-		if s.ledger.highestRound > maxRound {
-			err = fmt.Errorf("the first agreement reached round %d, expected at most %d", s.ledger.highestRound, maxRound)
+		if s.ledger.highestView > maxView {
+			err = fmt.Errorf("the first agreement reached view %d, expected at most %d", s.ledger.highestView, maxView)
 		}
 		s.requireSuccess()
 		return cmp.Or(s.violation, err)

@@ -16,10 +16,10 @@ type triggerTable struct {
 	waiting   map[trigger][]func()
 }
 
-// trigger is the first honest message of a class, or of a round of a stage.
+// trigger is the first honest message of a class, or of a view of a stage.
 type trigger struct {
-	name  string
-	round int
+	name string
+	view int
 }
 
 func (s *simulation) newTriggerTable() *triggerTable {
@@ -29,8 +29,8 @@ func (s *simulation) newTriggerTable() *triggerTable {
 			return
 		}
 		table.markReached(trigger{name: classifyMessage(message)})
-		for round := range min(int(message.Round), s.maxFaultyCount) + 1 {
-			table.markReached(trigger{formatStaged("round", message.Stage), round})
+		for view := range min(int(message.View), s.maxFaultyCount) + 1 {
+			table.markReached(trigger{formatStaged("view", message.Stage), view})
 		}
 	})
 	return table
@@ -93,9 +93,9 @@ func (s *planSetup) installDelayRule(a attack, class string, triggers *triggerTa
 		after: trigger{name: s.plan.getValue(class + ".after")}, delay: s.plan.getDuration(class + ".delay"),
 		growth: s.plan.getNumber(class + ".growth"), deliveryCounts: map[int]int{},
 	}
-	if rule.after.name == "round/1" || rule.after.name == "round/2" {
-		// Each sender disturbs another round.
-		rule.after.round = slices.Index(s.selectSenders(class), a.member)
+	if rule.after.name == "view/1" || rule.after.name == "view/2" {
+		// Each sender disturbs another view.
+		rule.after.view = slices.Index(s.selectSenders(class), a.member)
 	}
 	if slices.Contains(messageClasses, class) {
 		rule.interceptMessages()
@@ -180,8 +180,8 @@ func (a attack) forgeConflict(message ceremony.Message) *ceremony.Message {
 		}
 	case ceremony.KindComplaint, ceremony.KindReveal:
 		message.Body = a.drawBytes(len(message.Body))
-	case ceremony.KindRoundChange:
-		message.Round++
+	case ceremony.KindViewChange:
+		message.View++
 	default:
 		message.Subject = a.drawHash()
 	}

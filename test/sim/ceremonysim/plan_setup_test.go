@@ -16,7 +16,7 @@ var scriptChoices = []struct {
 }{
 	{"proposer", []strategy{censoringProposer, earlyProposer, wastefulProposer, equivocatingProposer, paddedProposal}},
 	{"voter", []strategy{eagerVotes, doubleVotes, uselessFirstPrevotes}},
-	{"rounds", []strategy{roundInflation}},
+	{"views", []strategy{viewInflation}},
 	{"script", []strategy{
 		twoDealings, listMalformedDealings()[0], listFalseComplaints()[0], withheldProposalItems, falseInventories,
 		blockedAuthor, distinctViolations, dependentMessages, flood, reconnectFlood, relayedFlood, confirmationAndAbort,
@@ -146,8 +146,8 @@ func (s *planSetup) installStrategies() {
 		s.getNode(member).makeMalicious()
 		s.getNode(member).attacker.clockError = s.plan.getDuration("claimed_clock")
 	}
-	if !s.plan.isDefault("split_rounds") {
-		s.installRoundSplitter()
+	if !s.plan.isDefault("split_views") {
+		s.installViewSplitter()
 	}
 	if !s.plan.isDefault("bad_shares") {
 		s.addStrategy("bad_shares", strategy{"bad_shares", func(a attack) { a.corruptShares(s.selectCheatedMembers(a.member)) }})

@@ -54,7 +54,7 @@ func listMessageClasses() (classes []string) {
 			classes = append(classes, ceremony.KindComplaint.String())
 		}
 		classes = append(classes, getItemKind(stage).String())
-		for _, kind := range []ceremony.Kind{ceremony.KindProposal, ceremony.KindPrevote, ceremony.KindPrecommit, ceremony.KindRoundChange} {
+		for _, kind := range []ceremony.Kind{ceremony.KindProposal, ceremony.KindPrevote, ceremony.KindPrecommit, ceremony.KindViewChange} {
 			classes = append(classes, formatStaged(kind.String(), stage))
 		}
 	}
@@ -94,9 +94,9 @@ func listParameterGroups() []parameterGroup {
 		{{"slow_commit", strings.Fields("0s 50ms 100ms 200ms")}, {"slow_commit.on", strings.Fields("f last f+1 all_but_one all")}},
 		{{"slow_link", strings.Fields("0s 50ms 200ms")}},
 		{
-			{"split_rounds", append([]string{"none"}, subsetValues...)},
-			{"split_rounds.delay", strings.Fields("400ms 600ms 800ms 0s 200ms")}, {"split_rounds.stages", strings.Fields("both second")},
-			{"split_rounds.proposals", strings.Fields("invalid valid")},
+			{"split_views", append([]string{"none"}, subsetValues...)},
+			{"split_views.delay", strings.Fields("400ms 600ms 800ms 0s 200ms")}, {"split_views.stages", strings.Fields("both second")},
+			{"split_views.proposals", strings.Fields("invalid valid")},
 		},
 		{{"victims", strings.Fields("random proposers/1 proposers/2")}},
 		{
@@ -115,7 +115,7 @@ func listParameterGroups() []parameterGroup {
 		groups = append(groups, parameterGroup{
 			{class + ".delay", append([]string{"none"}, delayValues...)}, {class + ".growth", strings.Fields("1 1.3 1.9")},
 			{class + ".from", subsetValues}, {class + ".to", subsetValues},
-			{class + ".after", slices.Concat([]string{"send"}, messageClasses, []string{"round/1", "round/2"})},
+			{class + ".after", slices.Concat([]string{"send"}, messageClasses, []string{"view/1", "view/2"})},
 		})
 	}
 	for _, class := range messageClasses {

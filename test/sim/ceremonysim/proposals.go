@@ -14,8 +14,8 @@ func (c *committee) hasLottery() bool {
 	return c.announcement.ProtocolVersion >= chain.ProtocolVersion2
 }
 
-// countLeaderlessRounds also returns the first round with proposals.
-func (c *committee) countLeaderlessRounds() int {
+// countLeaderlessViews also returns the first view with proposals.
+func (c *committee) countLeaderlessViews() int {
 	switch {
 	case c.announcement.ProtocolVersion >= chain.ProtocolVersion3:
 		return 2
@@ -26,8 +26,8 @@ func (c *committee) countLeaderlessRounds() int {
 	}
 }
 
-func (c *committee) isLotteryRound(round uint32) bool {
-	return c.hasLottery() && int(round) >= c.countLeaderlessRounds() && int(round) <= c.maxFaultyCount
+func (c *committee) isLotteryView(view uint32) bool {
+	return c.hasLottery() && int(view) >= c.countLeaderlessViews() && int(view) <= c.maxFaultyCount
 }
 
 // hasFaultyDealingEntries reports whether the values of a stage list the dealings to disqualify instead of q items.
@@ -35,26 +35,26 @@ func (c *committee) hasFaultyDealingEntries(stage ceremony.Stage) bool {
 	return c.hasLottery() && stage == ceremony.StageReports
 }
 
-func (c *committee) drawTicket(member int, stage ceremony.Stage, round uint32) dkg.Ticket {
-	return c.tickets.getOrCompute(slot{statement{stage: stage, round: round}, member}, func() dkg.Ticket {
-		return c.session.DrawTicket(member, int(stage), int(round), c.keys[member].EncryptionSecret())
+func (c *committee) drawTicket(member int, stage ceremony.Stage, view uint32) dkg.Ticket {
+	return c.tickets.getOrCompute(slot{statement{stage: stage, view: view}, member}, func() dkg.Ticket {
+		return c.session.DrawTicket(member, int(stage), int(view), c.keys[member].EncryptionSecret())
 	})
 }
 
-// findProposer returns the member whose proposal counts in a round. turn counts the rounds with proposals, from 0.
+// findProposer returns the member whose proposal counts in a view. turn counts the views with proposals, from 0.
 func (c *committee) findProposer(stage ceremony.Stage, turn int) int {
-	order, round := ceremony.ProposerOrder(c.ceremonyID, stage, c.memberCount), uint32(turn+c.countLeaderlessRounds())
-	if !c.isLotteryRound(round) {
-		return order[int(round)%len(order)]
+	order, view := ceremony.ProposerOrder(c.ceremonyID, stage, c.memberCount), uint32(turn+c.countLeaderlessViews())
+	if !c.isLotteryView(view) {
+		return order[int(view)%len(order)]
 	}
 	return slices.MinFunc(order, func(a, b int) int {
-		return cmp.Compare(c.drawTicket(a, stage, round).ComputeWeightedRank(c.weights[a]), c.drawTicket(b, stage, round).ComputeWeightedRank(c.weights[b]))
+		return cmp.Compare(c.drawTicket(a, stage, view).ComputeWeightedRank(c.weights[a]), c.drawTicket(b, stage, view).ComputeWeightedRank(c.weights[b]))
 	})
 }
 
 // getValue returns the body of a proposal without its ticket.
 func (c *committee) getValue(proposal *ceremony.Message) []byte {
-	if c.isLotteryRound(proposal.Round) {
+	if c.isLotteryView(proposal.View) {
 		return proposal.Body[:len(proposal.Body)-dkg.TicketSize]
 	}
 	return proposal.Body
@@ -64,13 +64,13 @@ func (c *committee) splitItems(proposal *ceremony.Message) [][]byte {
 	return slices.Collect(slices.Chunk(c.getValue(proposal), hashSize))
 }
 
-// forgeProposal adds the member's ticket in a lottery round, even if it does not win.
+// forgeProposal adds the member's ticket in a lottery view, even if it does not win.
 func (a attack) forgeProposal(original *ceremony.Message, items [][]byte) *ceremony.Message {
 	forged := *original
 	forged.Body = slices.Concat(items...)
 	forged.Subject = sha256.Sum256(forged.Body)
-	if a.isLotteryRound(forged.Round) {
-		ticket := a.drawTicket(a.member, forged.Stage, forged.Round)
+	if a.isLotteryView(forged.View) {
+		ticket := a.drawTicket(a.member, forged.Stage, forged.View)
 		forged.Body = append(forged.Body, ticket[:]...)
 	}
 	return a.forgeMessage(forged)

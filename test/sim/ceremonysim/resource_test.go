@@ -249,8 +249,8 @@ func (s *simulation) describeProgress() string {
 			}
 		}
 	}
-	return fmt.Sprintf("%v: %v, highest round %d; per member %d frames sent, %d kB unread, %d connections closed; longest wait of a frame %v",
-		s.Now().Sub(ceremonyStart), phaseCounts, s.ledger.highestRound, frameCount/s.memberCount, unreadBytes/s.memberCount/1000, closedCount/s.memberCount,
+	return fmt.Sprintf("%v: %v, highest view %d; per member %d frames sent, %d kB unread, %d connections closed; longest wait of a frame %v",
+		s.Now().Sub(ceremonyStart), phaseCounts, s.ledger.highestView, frameCount/s.memberCount, unreadBytes/s.memberCount/1000, closedCount/s.memberCount,
 		s.longestHonestWait.Round(time.Millisecond))
 }
 
@@ -275,7 +275,7 @@ func TestMeasureLoad(t *testing.T) {
 				result := s.measureLoad(*loadLimitFlag, func() { t.Log(s.describeProgress()) })
 				t.Log(steps)
 				t.Log(s.describeTraffic())
-				t.Logf("seed %d, highest round %d, %s", seed, s.ledger.highestRound, result)
+				t.Logf("seed %d, highest view %d, %s", seed, s.ledger.highestView, result)
 				return s.violation
 			})
 		})

@@ -53,14 +53,14 @@ func TestReturningDealersCostNoHealthyDealer(t *testing.T) {
 				return fmt.Errorf("healthy dealer %d is absent", n.member)
 			}
 		}
-		counters["past round 0"] += min(1, int(s.ledger.highestRound))
+		counters["past view 0"] += min(1, int(s.ledger.highestView))
 		mutex.Lock()
 		defer mutex.Unlock()
 		timesToKey = append(timesToKey, slowest)
 		return s.violation
 	})
 	if !t.Failed() {
-		t.Logf("time to key: p50 %v, p90 %v, p99 %v; %d of %d seeds past round 0", computePercentile(timesToKey, 50),
-			computePercentile(timesToKey, 90), computePercentile(timesToKey, 99), counters["past round 0"], len(timesToKey))
+		t.Logf("time to key: p50 %v, p90 %v, p99 %v; %d of %d seeds past view 0", computePercentile(timesToKey, 50),
+			computePercentile(timesToKey, 90), computePercentile(timesToKey, 99), counters["past view 0"], len(timesToKey))
 	}
 }

@@ -47,9 +47,9 @@ type objective func(measurement) float64
 
 func scoreDelay(m measurement) float64 { return m.getDelay().Seconds() }
 
-// scoreDisruption also rewards failed rounds that the burns still hide, which are the first step towards a delay.
+// scoreDisruption also rewards failed views that the burns still hide, which are the first step towards a delay.
 func scoreDisruption(m measurement) float64 {
-	return scoreDelay(m) + 0.2*float64(m.highestRound) + 0.02*m.windowWait.Seconds()
+	return scoreDelay(m) + 0.2*float64(m.highestView) + 0.02*m.windowWait.Seconds()
 }
 
 // scoreFailedLotteries ignores the attacker's luck and the burns of late dealings, which would hide a fault of the lottery.

@@ -42,7 +42,7 @@ func (l *lotteryAttack) hideAmongVoters(stage ceremony.Stage, dealers []int) {
 	l.sendFromNearest([]int{l.victim}, l.reserves[stage]...)
 	l.sendFromNearest(l.honest, l.forgeForAll(prevote)...)
 	l.sendHooks = append(l.sendHooks, func(author *node, message *ceremony.Message) {
-		isFirstPrevote := message.Kind == ceremony.KindPrevote && message.Stage == stage && message.Round == 0
+		isFirstPrevote := message.Kind == ceremony.KindPrevote && message.Stage == stage && message.View == 0
 		if author.member == l.victim && isFirstPrevote && message.Subject != prevote.Subject {
 			l.reportViolation("the victim has prevoted %s, expected the malicious members' value %s", message.Subject, prevote.Subject)
 		}
@@ -55,7 +55,7 @@ func (l *lotteryAttack) hideDealings() {
 	l.At(ceremonyStart.Add(-time.Millisecond), func() { victim.setPaused(true) })
 	l.At(ceremonyStart.Add(2*time.Second), func() { victim.setPaused(false) })
 	l.observeCount(ceremony.KindPrevote, len(l.honest)-1, func(prevote *ceremony.Message) {
-		if prevote.Stage == ceremony.StageDealings && prevote.Round == 0 {
+		if prevote.Stage == ceremony.StageDealings && prevote.View == 0 {
 			l.hideAmongVoters(prevote.Stage, l.dealerOrder)
 		}
 	})
@@ -79,8 +79,8 @@ func TestSilentVotersFailNoLottery(t *testing.T) {
 				steps := recordTimeline(s)
 				result := s.measureRun()
 				t.Logf("seed %d: key after %v; %v", seed, result.timeToKey, steps)
-				if round := int(s.ledger.prevoteRounds[stage]); result.violation == nil && (round == 0 || round > s.countLeaderlessRounds()) {
-					return fmt.Errorf("the agreement ended in round %d, expected 1 to %d", round, s.countLeaderlessRounds())
+				if view := int(s.ledger.prevoteViews[stage]); result.violation == nil && (view == 0 || view > s.countLeaderlessViews()) {
+					return fmt.Errorf("the agreement ended in view %d, expected 1 to %d", view, s.countLeaderlessViews())
 				}
 				return result.violation
 			})
@@ -97,13 +97,13 @@ func newSilentVoterSimulation(seed uint64, stage ceremony.Stage, counters sim.Co
 	setup.orderHonestMembers()
 	setup.configureHonestMachines()
 	if stage == ceremony.StageReports {
-		setup.plan["split_rounds.stages"] = "second"
+		setup.plan["split_views.stages"] = "second"
 	}
-	splitter := &roundSplitter{planSetup: setup, reserves: map[ceremony.Stage][]*ceremony.Message{}}
+	splitter := &viewSplitter{planSetup: setup, reserves: map[ceremony.Stage][]*ceremony.Message{}}
 	for _, member := range setup.faulty {
-		s.getNode(member).makeMalicious(withheldVotes, silentProposer, roundInflation, strategy{"round_splitter", splitter.installStrategy})
+		s.getNode(member).makeMalicious(withheldVotes, silentProposer, viewInflation, strategy{"view_splitter", splitter.installStrategy})
 	}
-	if attack := (&lotteryAttack{roundSplitter: splitter}); stage == ceremony.StageDealings {
+	if attack := (&lotteryAttack{viewSplitter: splitter}); stage == ceremony.StageDealings {
 		attack.hideDealings()
 	} else {
 		attack.hideComplaints()

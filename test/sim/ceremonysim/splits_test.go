@@ -34,7 +34,7 @@ func TestDealingThatNobodyHoldsWholeIsNotAgreed(t *testing.T) {
 }
 
 // f members stop after their dealings, except that one dealing reaches a single member just before that one prevotes.
-func TestSplitOfRoundZeroIsHealedWithoutProposer(t *testing.T) {
+func TestSplitOfViewZeroIsHealedWithoutProposer(t *testing.T) {
 	const maxDelay = 1500 * time.Millisecond
 	sim.RunSeeds(t, sim.SeedRange{Count: 4}, func(seed uint64, counters sim.Counters) error {
 		s := newBurnlessSimulation(seed, 13, counters)
@@ -63,9 +63,9 @@ func TestSplitOfRoundZeroIsHealedWithoutProposer(t *testing.T) {
 		})
 		s.requireSuccess()
 		delay := firstReportAt.Sub(firstPrevoteAt)
-		t.Logf("seed %d: the first agreement took %v and reached round %d", seed, delay, s.ledger.highestRound)
-		if s.ledger.highestRound != 1 || delay > maxDelay {
-			s.reportViolation("the first agreement took %v and reached round %d, expected at most %v and round 1", delay, s.ledger.highestRound, maxDelay)
+		t.Logf("seed %d: the first agreement took %v and reached view %d", seed, delay, s.ledger.highestView)
+		if s.ledger.highestView != 1 || delay > maxDelay {
+			s.reportViolation("the first agreement took %v and reached view %d, expected at most %v and view 1", delay, s.ledger.highestView, maxDelay)
 		}
 		return s.violation
 	})

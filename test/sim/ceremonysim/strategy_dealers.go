@@ -16,14 +16,14 @@ var lateDealer = strategy{"late_dealer", func(a attack) {
 }}
 
 func (a attack) delayDealing(delay time.Duration) {
-	releaseAt := ceremonyStart.Add(delay)
+	sendAt := ceremonyStart.Add(delay)
 	a.rewriteKind(ceremony.KindDealing, func(_ int, dealing *ceremony.Message) *ceremony.Message {
-		if a.Now().Before(releaseAt) {
+		if a.Now().Before(sendAt) {
 			return nil
 		}
 		return dealing
 	})
-	a.At(releaseAt, func() {
+	a.At(sendAt, func() {
 		a.markReached(a.path)
 		a.publishMessages(a.ledger.dealings[a.member]...)
 	})

@@ -18,19 +18,19 @@ var doubleVotes = strategy{"double_votes", func(a attack) {
 		isAnswered[getStatement(prevote)] = true
 		for _, kind := range []ceremony.Kind{ceremony.KindPrevote, ceremony.KindPrecommit} {
 			for _, value := range []chain.Hash{prevote.Subject, {1}} {
-				a.sendToSubset(a.forgeMessage(ceremony.Message{Kind: kind, Stage: prevote.Stage, Round: prevote.Round, Subject: value}))
+				a.sendToSubset(a.forgeMessage(ceremony.Message{Kind: kind, Stage: prevote.Stage, View: prevote.View, Subject: value}))
 			}
 		}
 	})
 }}
 
-// eagerVotes prevotes and precommits the first value of each round that an accomplice forges or anyone prevotes, even if
-// the member's state machine objects to it. The member sends no other vote in that round.
+// eagerVotes prevotes and precommits the first value of each view that an accomplice forges or anyone prevotes, even if
+// the member's state machine objects to it. The member sends no other vote in that view.
 var eagerVotes = strategy{"eager_votes", func(a attack) {
 	votes := map[slot]*ceremony.Message{}
 	for _, kind := range []ceremony.Kind{ceremony.KindPrevote, ceremony.KindPrecommit} {
 		support := func(supported *ceremony.Message) {
-			key := slot{statement{kind: kind, stage: supported.Stage, round: supported.Round}, a.member}
+			key := slot{statement{kind: kind, stage: supported.Stage, view: supported.View}, a.member}
 			if votes[key] == nil {
 				votes[key] = a.forgeVote(kind, supported)
 				a.After(0, func() { a.publishMessages(votes[key]) })
@@ -47,7 +47,7 @@ var eagerVotes = strategy{"eager_votes", func(a attack) {
 }}
 
 func (a attack) forgeVote(kind ceremony.Kind, supported *ceremony.Message) *ceremony.Message {
-	return a.forgeMessage(ceremony.Message{Kind: kind, Stage: supported.Stage, Round: supported.Round, Subject: supported.Subject})
+	return a.forgeMessage(ceremony.Message{Kind: kind, Stage: supported.Stage, View: supported.View, Subject: supported.Subject})
 }
 
 // abortAfterConfirmation helps to complete the success certificate, and then signs the failure certificate too.
@@ -71,7 +71,7 @@ var confirmationAndAbort = strategy{"confirmation_and_abort", func(a attack) {
 	})
 }}
 
-// uselessFirstPrevotes starts the timeout of a leaderless round before the slowest members have prevoted.
+// uselessFirstPrevotes starts the timeout of a leaderless view before the slowest members have prevoted.
 var uselessFirstPrevotes = strategy{"useless_first_prevotes", func(a attack) {
 	a.At(ceremonyStart, func() {
 		for _, stage := range stages {

@@ -73,7 +73,7 @@ func (a attack) floodMembers(batchCount int) {
 
 func (a attack) forgeRandomMessage(kind ceremony.Kind) *ceremony.Message {
 	message := ceremony.Message{Kind: kind, Subject: a.drawHash()}
-	round := a.Rand.Uint32N(drawElement[uint32](a.Scheduler, 2, inflatedRound))
+	view := a.Rand.Uint32N(drawElement[uint32](a.Scheduler, 2, inflatedView))
 	switch kind {
 	case ceremony.KindDealing:
 		return a.forgeInvalidDealing(a.drawBytes(hashSize))
@@ -86,11 +86,11 @@ func (a attack) forgeRandomMessage(kind ceremony.Kind) *ceremony.Message {
 			message.Subject = dealing.Hash
 		}
 	case ceremony.KindProposal:
-		return a.forgeProposal(&ceremony.Message{Kind: kind, Stage: a.drawStage(), Round: round}, [][]byte{a.drawBytes(min(a.quorum, a.memberCount) * hashSize)})
+		return a.forgeProposal(&ceremony.Message{Kind: kind, Stage: a.drawStage(), View: view}, [][]byte{a.drawBytes(min(a.quorum, a.memberCount) * hashSize)})
 	case ceremony.KindPrevote, ceremony.KindPrecommit:
-		message.Stage, message.Round = a.drawStage(), round
-	case ceremony.KindRoundChange:
-		message = ceremony.Message{Kind: kind, Stage: a.drawStage(), Round: round}
+		message.Stage, message.View = a.drawStage(), view
+	case ceremony.KindViewChange:
+		message = ceremony.Message{Kind: kind, Stage: a.drawStage(), View: view}
 	case ceremony.KindAbort:
 		message = ceremony.Message{Kind: kind}
 	}

@@ -56,15 +56,15 @@ var lastingFloods = []strategy{
 	newFlood("invalid_signature_flood", func(a attack) packet {
 		return a.buildPacket([]*ceremony.Message{{Kind: ceremony.KindConfirmation, Author: a.drawMember(), Subject: a.drawHash()}}, 0)
 	}),
-	newFlood("round_change_flood", attack.forgeRoundChanges),
+	newFlood("view_change_flood", attack.forgeViewChanges),
 	relayedFlood, repeatedFrames, reconnectFlood,
 }
 
-// relayedFlood sends ever newer round changes to members other than the victim, which then fetches them from those.
-var relayedFlood = strategy{"relayed_round_change_flood", func(a attack) {
+// relayedFlood sends ever newer view changes to members other than the victim, which then fetches them from those.
+var relayedFlood = strategy{"relayed_view_change_flood", func(a attack) {
 	a.repeatForever(func() {
 		if relay := a.drawMember(); relay != a.getVictim() && !a.process.isBacklogged(relay) {
-			a.process.sendPacket(relay, a.forgeRoundChanges())
+			a.process.sendPacket(relay, a.forgeViewChanges())
 		}
 	})
 }}
@@ -145,13 +145,13 @@ func (a attack) repeatDealings(count int) []*ceremony.Message {
 	return slices.Repeat(dealings, count/len(dealings)+1)[:count]
 }
 
-// forgeRoundChanges returns messages that each replace the member's previous one, so none of them proves misbehaviour.
-func (a attack) forgeRoundChanges() packet {
+// forgeViewChanges returns messages that each replace the member's previous one, so none of them proves misbehaviour.
+func (a attack) forgeViewChanges() packet {
 	var messages []*ceremony.Message
 	for range min(floodSignatureCount, a.floodRate.frameCount) {
-		a.floodedRoundCount++
-		round := inflatedRound + a.floodedRoundCount
-		messages = append(messages, a.forgeMessage(ceremony.Message{Kind: ceremony.KindRoundChange, Stage: a.drawStage(), Round: round}))
+		a.floodedViewCount++
+		view := inflatedView + a.floodedViewCount
+		messages = append(messages, a.forgeMessage(ceremony.Message{Kind: ceremony.KindViewChange, Stage: a.drawStage(), View: view}))
 	}
 	return a.buildPacket(messages, 0)
 }

@@ -31,7 +31,7 @@ func (a attack) forgeOtherProposal(proposal *ceremony.Message) *ceremony.Message
 	return a.forgeProposal(proposal, items)
 }
 
-// earlyProposer proposes the first q items of a stage for its first round, as soon as their authors have sent them.
+// earlyProposer proposes the first q items of a stage for its first view, as soon as their authors have sent them.
 var earlyProposer = strategy{"early_proposer", func(a attack) {
 	a.rewriteKind(ceremony.KindProposal, func(_ int, proposal *ceremony.Message) *ceremony.Message {
 		if a.isForged(proposal) {
@@ -40,9 +40,9 @@ var earlyProposer = strategy{"early_proposer", func(a attack) {
 		return nil
 	})
 	for _, stage := range stages {
-		round := slices.Index(ceremony.ProposerOrder(a.ceremonyID, stage, a.memberCount), a.member)
+		view := slices.Index(ceremony.ProposerOrder(a.ceremonyID, stage, a.memberCount), a.member)
 		if a.hasLottery() {
-			round = 0
+			view = 0
 		}
 		hashes, weight := make([][]byte, a.memberCount+1), 0
 		a.observeKind(getItemKind(stage), func(item *ceremony.Message) {
@@ -53,7 +53,7 @@ var earlyProposer = strategy{"early_proposer", func(a attack) {
 			missingWeight := a.getEntryWeight(stage) - weight
 			weight += a.weights[item.Author]
 			if missingWeight > 0 && missingWeight <= a.weights[item.Author] && !a.hasFaultyDealingEntries(stage) {
-				proposal := a.forgeProposal(&ceremony.Message{Kind: ceremony.KindProposal, Stage: stage, Round: uint32(round)}, hashes)
+				proposal := a.forgeProposal(&ceremony.Message{Kind: ceremony.KindProposal, Stage: stage, View: uint32(view)}, hashes)
 				a.After(a.timing.maxDelay, func() { a.publishMessages(proposal, a.forgeVote(ceremony.KindPrevote, proposal)) })
 			}
 		})
@@ -126,7 +126,7 @@ func (a attack) selectDealersWithoutFirstHonest() []int {
 	return a.selectFirstDealers(func(member int) bool { return member != censored && len(a.ledger.dealings[member]) > 0 })
 }
 
-// lateProposer delivers its proposal at about the time at which the round ends.
+// lateProposer delivers its proposal at about the time at which the view ends.
 var lateProposer = strategy{"late_proposer", func(a attack) {
 	a.delayProposals(a.DrawDuration(time.Second, 3*time.Second))
 }}

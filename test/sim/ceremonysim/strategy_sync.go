@@ -33,7 +33,7 @@ var falseInventories = strategy{"false_inventories", func(a attack) {
 	})
 }}
 
-// falseSummaries claims every author's message in each group and the first rounds, or keeps the authors and falsifies the
+// falseSummaries claims every author's message in each group and the first views, or keeps the authors and falsifies the
 // digests. The first holds up the fetch of messages that are yet to be signed, and both force the pages of all groups.
 var falseSummaries = strategy{"false_summaries", func(a attack) {
 	claimsAllAuthors := a.DrawBool(0.5)
@@ -51,7 +51,7 @@ var falseSummaries = strategy{"false_summaries", func(a attack) {
 var falseHeldPrevotes = strategy{"false_held_prevotes", func(a attack) {
 	a.observeKind(ceremony.KindPrecommit, func(precommit *ceremony.Message) {
 		a.markReached(a.path)
-		held := &wire.HeldPrevotes{Stage: uint32(precommit.Stage), Round: precommit.Round, Value: precommit.Subject[:]}
+		held := &wire.HeldPrevotes{Stage: uint32(precommit.Stage), View: precommit.View, Value: precommit.Subject[:]}
 		a.process.sendPacket(precommit.Author, a.buildFrame(&wire.CeremonyFrame{Payload: &wire.CeremonyFrame_HeldPrevotes{HeldPrevotes: held}}))
 	})
 }}
@@ -68,12 +68,12 @@ func (a attack) rewriteInventories(rewrite func(*wire.Inventory)) {
 	})
 }
 
-// buildFullAuthorSets names every member's messages of the first rounds.
+// buildFullAuthorSets names every member's messages of the first views.
 func (a attack) buildFullAuthorSets() (sets []*wire.AuthorSet) {
-	const groupCount, roundCount = 14, 3
+	const groupCount, viewCount = 14, 3
 	authors := bytes.Repeat([]byte{0xff}, (a.memberCount+7)/8)
-	for index := range uint32(groupCount * roundCount) {
-		sets = append(sets, &wire.AuthorSet{Group: index / roundCount, Round: index % roundCount, Authors: authors})
+	for index := range uint32(groupCount * viewCount) {
+		sets = append(sets, &wire.AuthorSet{Group: index / viewCount, View: index % viewCount, Authors: authors})
 	}
 	return sets
 }

@@ -20,7 +20,7 @@ var silence = strategy{"silence", func(a attack) {
 
 // withheldVotes makes every quorum depend on all other members.
 var withheldVotes = strategy{"withheld_votes", func(a attack) {
-	for _, kind := range []ceremony.Kind{ceremony.KindRoundChange, ceremony.KindPrevote, ceremony.KindPrecommit, ceremony.KindConfirmation} {
+	for _, kind := range []ceremony.Kind{ceremony.KindViewChange, ceremony.KindPrevote, ceremony.KindPrecommit, ceremony.KindConfirmation} {
 		a.withholdKind(kind)
 	}
 }}
@@ -38,18 +38,18 @@ var selectiveDelivery = strategy{"selective_delivery", func(a attack) {
 	}
 }}
 
-// silentProposer deals, reports and answers liveness checks, so only a timeout ends its round.
+// silentProposer deals, reports and answers liveness checks, so only a timeout ends its view.
 var silentProposer = strategy{"silent_proposer", func(a attack) { a.withholdKind(ceremony.KindProposal) }}
 
-// uselessLeaderlessVotes fails the leaderless rounds of the first stage if their quorums need a malicious vote. Its prevotes for a
-// value that does not exist start the timeout of round 0.
+// uselessLeaderlessVotes fails the leaderless views of the first stage if their quorums need a malicious vote. Its prevotes for a
+// value that does not exist start the timeout of view 0.
 var uselessLeaderlessVotes = strategy{"useless_leaderless_votes", func(a attack) {
 	for _, kind := range []ceremony.Kind{ceremony.KindPrevote, ceremony.KindPrecommit} {
 		a.rewriteKind(kind, func(_ int, vote *ceremony.Message) *ceremony.Message {
-			if vote.Stage != ceremony.StageDealings || int(vote.Round) >= a.countLeaderlessRounds() {
+			if vote.Stage != ceremony.StageDealings || int(vote.View) >= a.countLeaderlessViews() {
 				return vote
 			}
-			return a.forgeMessage(ceremony.Message{Kind: kind, Stage: vote.Stage, Round: vote.Round, Subject: a.ceremonyID})
+			return a.forgeMessage(ceremony.Message{Kind: kind, Stage: vote.Stage, View: vote.View, Subject: a.ceremonyID})
 		})
 	}
 }}

@@ -29,7 +29,7 @@ type stepRecord struct {
 func recordTimeline(s *simulation) *timeline {
 	t := &timeline{s, map[statement]*stepRecord{}}
 	s.sendHooks = append(s.sendHooks, func(_ *node, message *ceremony.Message) {
-		step := statement{kind: message.Kind, stage: message.Stage, round: message.Round}
+		step := statement{kind: message.Kind, stage: message.Stage, view: message.View}
 		if t.steps[step] == nil {
 			t.steps[step] = &stepRecord{subjectCounts: map[chain.Hash]int{}}
 		}
@@ -46,7 +46,7 @@ func (t *timeline) String() string {
 	for _, step := range slices.SortedFunc(maps.Keys(t.steps), func(a, b statement) int { return cmp.Compare(t.steps[a].times[0], t.steps[b].times[0]) }) {
 		times := t.steps[step].times
 		count := len(times)
-		fmt.Fprintf(&text, "\n%s, stage %d, round %d: %d; %.2f / %.2f / %.2f / %.2f s", step.kind, step.stage, step.round, count,
+		fmt.Fprintf(&text, "\n%s, stage %d, view %d: %d; %.2f / %.2f / %.2f / %.2f s", step.kind, step.stage, step.view, count,
 			times[0].Seconds(), times[count/2].Seconds(), times[count*9/10].Seconds(), times[count-1].Seconds())
 		if step.kind == ceremony.KindPrevote || step.kind == ceremony.KindProposal {
 			text.WriteString(t.describeValues(t.steps[step].subjectCounts))

@@ -62,7 +62,7 @@ type measurement struct {
 	lateBurnTime time.Duration
 	// omittedDealerCount counts healthy members, and omittedComplaintCount the qualified dealers that cheated one.
 	omittedDealerCount, omittedComplaintCount int
-	highestRound                              uint32
+	highestView                               uint32
 	// surplusBurnCount is the most burns of one member for dealings that the decision lacks.
 	surplusBurnCount int
 	// failedLotteryCount counts the lotteries that did not decide although an honest member won them.
@@ -79,9 +79,9 @@ type trialResult struct {
 func (m measurement) getDelay() time.Duration { return m.excess - m.windowWait }
 
 func (r trialResult) String() string {
-	text := fmt.Sprintf("delay %.2f s (late burns %.2f s), excess %.2f s, key %.2f s, round %d (%d failed lotteries), omitted %d dealers and %d complaints, %d surplus burns",
+	text := fmt.Sprintf("delay %.2f s (late burns %.2f s), excess %.2f s, key %.2f s, view %d (%d failed lotteries), omitted %d dealers and %d complaints, %d surplus burns",
 		r.getDelay().Seconds(), r.lateBurnTime.Seconds(), r.excess.Seconds(), r.timeToKey.Seconds(),
-		r.highestRound, r.failedLotteryCount, r.omittedDealerCount, r.omittedComplaintCount, r.surplusBurnCount)
+		r.highestView, r.failedLotteryCount, r.omittedDealerCount, r.omittedComplaintCount, r.surplusBurnCount)
 	if r.violation != nil {
 		text = r.violation.Error()
 	}
@@ -132,15 +132,15 @@ func (s *simulation) checkDelayBound(measured measurement, extraDelay time.Durat
 		commitTime = max(commitTime, n.commitLatency)
 	}
 	network := &chain.Network{DealingWindow: s.timing.dealingWindow, ComplaintWindow: s.timing.complaintWindow}
-	lastRound := min(int(measured.highestRound), 2*s.maxFaultyCount+1)
+	lastView := min(int(measured.highestView), 2*s.maxFaultyCount+1)
 	dealingCount := s.memberCount
 	if s.hasThresholdDealers() {
 		dealingCount = s.countAgreedDealings()
 	}
 	limit := s.computeFloor(dealingCount, s.timing.burn) + s.computeFloor(s.maxFaultyCount, s.timing.burn) +
-		ceremony.ComputeDelayBound(s.announcement, network, roundTrip, commitTime*5/4, lastRound)
+		ceremony.ComputeDelayBound(s.announcement, network, roundTrip, commitTime*5/4, lastView)
 	if measured.timeToKey > limit {
-		s.reportViolation("G12 bound: the time to key is %v with requests up to round %d, expected at most %v", measured.timeToKey, measured.highestRound, limit)
+		s.reportViolation("G12 bound: the time to key is %v with requests up to view %d, expected at most %v", measured.timeToKey, measured.highestView, limit)
 	}
 }
 
@@ -238,7 +238,7 @@ func (s *simulation) computeFloor(dealingCount int, burn time.Duration) time.Dur
 
 func (s *simulation) measureRun() measurement {
 	times := s.sampleTimes()
-	result := measurement{highestRound: s.ledger.highestRound, failedLotteryCount: s.countFailedLotteries(), violation: s.violation}
+	result := measurement{highestView: s.ledger.highestView, failedLotteryCount: s.countFailedLotteries(), violation: s.violation}
 	if s.violation != nil {
 		return result
 	}
@@ -274,9 +274,9 @@ func (s *simulation) measureRun() measurement {
 }
 
 func (s *simulation) countFailedLotteries() (count int) {
-	for stage, lastRound := range s.ledger.prevoteRounds {
-		for round := uint32(s.countLeaderlessRounds()); round < lastRound && s.isLotteryRound(round); round++ {
-			if s.getNode(s.findProposer(stage, int(round)-s.countLeaderlessRounds())).isHonest() {
+	for stage, lastView := range s.ledger.prevoteViews {
+		for view := uint32(s.countLeaderlessViews()); view < lastView && s.isLotteryView(view); view++ {
+			if s.getNode(s.findProposer(stage, int(view)-s.countLeaderlessViews())).isHonest() {
 				count++
 			}
 		}
@@ -284,11 +284,11 @@ func (s *simulation) countFailedLotteries() (count int) {
 	return count
 }
 
-// findFirstHonestWin returns the first lottery round of a stage in which an honest member has the lowest rank, or 2f+1.
+// findFirstHonestWin returns the first lottery view of a stage in which an honest member has the lowest rank, or 2f+1.
 func (s *simulation) findFirstHonestWin(stage ceremony.Stage) int {
-	for round := s.countLeaderlessRounds(); round <= s.maxFaultyCount; round++ {
-		if s.getNode(s.findProposer(stage, round-s.countLeaderlessRounds())).isHonest() {
-			return round
+	for view := s.countLeaderlessViews(); view <= s.maxFaultyCount; view++ {
+		if s.getNode(s.findProposer(stage, view-s.countLeaderlessViews())).isHonest() {
+			return view
 		}
 	}
 	return 2*s.maxFaultyCount + 1

@@ -27,11 +27,11 @@ var worstPlans = []struct {
 	{"inflated_latency", 973, "leading/2=f", `missing_links=2 clock_skew=100ms slow_commit=200ms victims=proposers/1
 		dealing.delay=22s fetch_reply.delay=never inventory_request.delay=4s inventory_request.from=half
 		liveness_reply.delay=2.5s liveness_reply.growth=1.3 prevote/1.delay=never prevote/1.to=half prevote/2.conflict=all
-		precommit/2.delay=3s rounds=round_inflation script=confirmation_and_abort voter=eager_votes voter.from=last`},
-	{"skipped_proposers", 490, "leading/1=4 leading/2=half", `missing_links=2 slow_commit=200ms rounds=round_inflation
+		precommit/2.delay=3s views=view_inflation script=confirmation_and_abort voter=eager_votes voter.from=last`},
+	{"skipped_proposers", 490, "leading/1=4 leading/2=half", `missing_links=2 slow_commit=200ms views=view_inflation
 		bad_shares=accomplice bad_shares.from=second_half dealing.delay=29s prevote/1.delay=never proposer=early_proposer
 		report.conflict=all`},
-	{"lone_suspicions", 5, "leading/1=1", `missing_links=2 rounds=round_inflation prevote/1.delay=never precommit/1.delay=never
+	{"lone_suspicions", 5, "leading/1=1", `missing_links=2 views=view_inflation prevote/1.delay=never precommit/1.delay=never
 		dealing.conflict=half proposal/1.conflict=half`},
 	{"late_conflicting_dealings", 888, "leading/1=1 leading/2=1", `missing_links=2 batch.delay=1s dealing.delay=29s
 		dealing.conflict=last script=two_dealings fetch_reply.delay=never fetch_reply.to=second_half proposal/1.delay=300ms
@@ -41,12 +41,12 @@ var worstPlans = []struct {
 		liveness_reply.delay=29s liveness_reply.to=all_but_one missing_links=2`},
 	{"split_values", 191, "leading/1=1 leading/2=1", `missing_links=2 dealing.conflict=all_but_f
 		bad_shares=accomplice bad_shares.from=all_but_one complaint.delay=29s complaint.to=second_half fetch_reply.delay=2s
-		inventory.delay=800ms inventory_request.after=round/2 inventory_request.delay=0s prevote/2.delay=never proposal/2.conflict=f+1`},
+		inventory.delay=800ms inventory_request.after=view/2 inventory_request.delay=0s prevote/2.delay=never proposal/2.conflict=f+1`},
 	{"late_complaints", 0, "leading/2=2", withheldSupport + `bad_shares=accomplice report.delay=never
 		complaint.after=prevote/2 complaint.delay=0s complaint.to=half proposal/2.conflict=half`},
-	{"late_dealings_and_split_rounds", 0, "leading/2=2", `missing_links=2 dealing.after=dealing dealing.delay=29s
-		split_rounds=half split_rounds.stages=second`},
-	{"withheld_liveness_replies", 4, "", `missing_links=1 slow_commit=200ms dealing.after=round/1 dealing.conflict=f+1 dealing.delay=0s
+	{"late_dealings_and_split_views", 0, "leading/2=2", `missing_links=2 dealing.after=dealing dealing.delay=29s
+		split_views=half split_views.stages=second`},
+	{"withheld_liveness_replies", 4, "", `missing_links=1 slow_commit=200ms dealing.after=view/1 dealing.conflict=f+1 dealing.delay=0s
 		liveness_reply.after=precommit/2 liveness_reply.delay=800ms liveness_reply.to=f+1
 		prevote/1.conflict=f+1 prevote/1.delay=15s proposal/1.conflict=all_but_f`},
 }
@@ -76,7 +76,7 @@ func TestWorstPlansStayWithinLimits(t *testing.T) {
 }
 
 // A member without a link to one honest member needs a malicious reply for its quorum. Only a large committee has enough
-// rounds for those replies to inflate its timeouts past the deadline.
+// views for those replies to inflate its timeouts past the deadline.
 func TestLateLivenessRepliesDoNotStopTheKey(t *testing.T) {
 	runSettings(t, []int{1}, func(t *testing.T, base trial) {
 		base.plan = mustSucceed(parsePlan(worstPlans[0].text))

@@ -186,7 +186,7 @@ func TestSeedThatLeavesTheRegistryDuringARandomDialKeepsNoLink(t *testing.T) {
 	}
 }
 
-func TestRelayedRecordsExhaustNoBudget(t *testing.T) {
+func TestPropagatedRecordsExhaustNoBudget(t *testing.T) {
 	require.E2E(t)
 	const nodeCount, publisherCount = 4, 300
 	w := NewWorld(Config{Seed: *worldSeed, ValidatorCount: nodeCount + publisherCount, SeedCount: nodeCount, Conditions: RegionConditions()})

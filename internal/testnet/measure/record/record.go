@@ -104,13 +104,13 @@ type Counters map[string]float64
 // Ceremony is what a member reports shortly after it has its key.
 type Ceremony struct {
 	// TotalWeight is the number of shares, and QuorumSize the fewest members that have a quorum.
-	TotalWeight    int      `json:"total_weight,omitzero"`
-	QuorumSize     int      `json:"quorum_size,omitzero"`
-	Threshold      int      `json:"threshold"`
-	DealerCount    int      `json:"dealer_count"`
-	DealingRound   uint32   `json:"dealing_round"`
-	ComplaintRound uint32   `json:"complaint_round"`
-	Counters       Counters `json:"counters"`
+	TotalWeight   int      `json:"total_weight,omitzero"`
+	QuorumSize    int      `json:"quorum_size,omitzero"`
+	Threshold     int      `json:"threshold"`
+	DealerCount   int      `json:"dealer_count"`
+	DealingView   uint32   `json:"dealing_round"`
+	ComplaintView uint32   `json:"complaint_round"`
+	Counters      Counters `json:"counters"`
 	// PeakMemoryBytes is the peak resident size since the baseline, or since a later start.
 	PeakMemoryBytes uint64 `json:"peak_memory_bytes"`
 }

@@ -49,9 +49,9 @@ type Handover struct {
 	Certificate Quantiles `json:"certificate_s"`
 	CatchUp     Quantiles `json:"catch_up_s"`
 	Phases      []Phase   `json:"phases"`
-	// DealingRound and ComplaintRound are the highest rounds of the two agreements, from 0.
-	DealingRound   uint32 `json:"dealing_round"`
-	ComplaintRound uint32 `json:"complaint_round"`
+	// DealingView and ComplaintView are the highest views of the two agreements, from 0.
+	DealingView   uint32 `json:"dealing_round"`
+	ComplaintView uint32 `json:"complaint_round"`
 
 	Tail    Tail      `json:"tail"`
 	Cost    Cost      `json:"cost"`
@@ -104,8 +104,8 @@ func (r *run) summarizeEpoch(epoch plan.Epoch) Handover {
 	h.AboveFloor = c.computeTimeAboveFloor()
 	h.Phases = c.summarizePhases(h.TimeToKey.P90)
 	for _, result := range c.listResults() {
-		h.DealingRound = max(h.DealingRound, result.DealingRound)
-		h.ComplaintRound = max(h.ComplaintRound, result.ComplaintRound)
+		h.DealingView = max(h.DealingView, result.DealingView)
+		h.ComplaintView = max(h.ComplaintView, result.ComplaintView)
 	}
 	return h
 }

@@ -121,12 +121,12 @@ func (d *document) addPhases(handovers []Handover) {
 	for _, step := range phases {
 		columns = append(columns, step.name)
 	}
-	d.addTable(handovers, append(columns, "Agreements' highest rounds", "Non-members' certificate", "Paused members' key"), func(h Handover) [][]string {
+	d.addTable(handovers, append(columns, "Agreements' highest views", "Non-members' certificate", "Paused members' key"), func(h Handover) [][]string {
 		row := []string{h.Mesh.formatSpread(), h.MeshAfterRestart.formatSpread()}
 		for _, phase := range h.Phases {
 			row = append(row, phase.Finished.formatSpread())
 		}
-		return [][]string{append(row, fmt.Sprintf("%d, %d", h.DealingRound, h.ComplaintRound), h.Certificate.formatSpread(), h.CatchUp.formatSpread())}
+		return [][]string{append(row, fmt.Sprintf("%d, %d", h.DealingView, h.ComplaintView), h.Certificate.formatSpread(), h.CatchUp.formatSpread())}
 	})
 }
 

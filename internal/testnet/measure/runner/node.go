@@ -229,7 +229,7 @@ func (n *node) recordCeremony(ctx context.Context, epoch uint64) error {
 	n.addEntry(record.Entry{Epoch: epoch, Ceremony: &record.Ceremony{
 		TotalWeight: announcement.TotalWeight(), QuorumSize: countSmallestQuorum(announcement),
 		Threshold: view.Threshold, DealerCount: len(view.Qualified) + len(view.Disqualified),
-		DealingRound: view.DealingRound, ComplaintRound: view.ComplaintRound, Counters: counters, PeakMemoryBytes: peakMemoryBytes,
+		DealingView: view.DealingRound, ComplaintView: view.ComplaintRound, Counters: counters, PeakMemoryBytes: peakMemoryBytes,
 	}})
 	return nil
 }

@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// roundTimeout exceeds the time for which a peer tries a probe.
-	roundTimeout = 12 * time.Second
+	// cycleTimeout exceeds the time for which a peer tries a probe.
+	cycleTimeout = 12 * time.Second
 	// lookupTimeout is the time that a dial allows for a name lookup.
 	lookupTimeout = 30 * time.Second
 )
@@ -27,9 +27,9 @@ type Request struct {
 	AddressNumber uint32
 	// IsFullSize asks for a challenge and a proof that each fill a packet.
 	IsFullSize bool
-	// AllowsRelay asks the peer, unless another active process answers, to send the challenge on the other links of the
+	// AllowsForwarding asks the peer, unless another active process answers, to send the challenge on the other links of the
 	// requester's validator.
-	AllowsRelay bool
+	AllowsForwarding bool
 }
 
 // GetLookupTime returns the time that the probe of the requester's addresses gets in addition for name lookups. A
@@ -68,7 +68,7 @@ type DirectResult struct {
 	IsAnswered bool
 }
 
-// process is what one round shows about another process of this validator.
+// process is what one cycle shows about another process of this validator.
 type process struct {
 	nonce     Nonce
 	isStandby bool
@@ -78,8 +78,8 @@ type process struct {
 	status *Status
 }
 
-// round collects the answers to one challenge.
-type round struct {
+// cycle collects the answers to one challenge.
+type cycle struct {
 	Check
 	request Request
 	// record is nil if the validator has none.
@@ -90,9 +90,9 @@ type round struct {
 	others              []*process
 }
 
-func (r *round) isReached() bool { return len(r.ReachedBy) > 0 }
+func (r *cycle) isReached() bool { return len(r.ReachedBy) > 0 }
 
-func (r *round) addProcess(nonce Nonce) *process {
+func (r *cycle) addProcess(nonce Nonce) *process {
 	if index := slices.IndexFunc(r.others, func(p *process) bool { return p.nonce == nonce }); index >= 0 {
 		return r.others[index]
 	}
@@ -102,52 +102,52 @@ func (r *round) addProcess(nonce Nonce) *process {
 }
 
 // listRivals returns the other processes that are not proven to be in standby.
-func (r *round) listRivals() []*process {
+func (r *cycle) listRivals() []*process {
 	return slices.DeleteFunc(slices.Clone(r.others), func(p *process) bool { return p.isStandby })
 }
 
-// canFinish does not wait for silent peers once the status of a working rival is known, unless the round has yet to show whether
+// canFinish does not wait for silent peers once the status of a working rival is known, unless the cycle has yet to show whether
 // the addresses lead to that one too.
-func (r *round) canFinish(now time.Duration) bool {
+func (r *cycle) canFinish(now time.Duration) bool {
 	isDecisive := func(p *process) bool {
 		return p.status != nil && !p.status.HasFailedDisk && (p.isReached || !r.isReached())
 	}
-	return now >= r.deadline || len(r.pendingPeers)+r.pendingDirectCount == 0 || (r.request.AllowsRelay && slices.ContainsFunc(r.others, isDecisive))
+	return now >= r.deadline || len(r.pendingPeers)+r.pendingDirectCount == 0 || (r.request.AllowsForwarding && slices.ContainsFunc(r.others, isDecisive))
 }
 
-// Prober runs the rounds that show which processes answer for this validator.
+// Prober runs the cycles that show which processes answer for this validator.
 type Prober struct {
 	config *Config
 	// deadline is that of the Detector.
 	deadline *timing.Deadline
-	rounds   []*round
+	cycles   []*cycle
 }
 
 // StartCheck sends request, with a fresh challenge, to peers.
 func (p *Prober) StartCheck(now timing.Instant, request Request, peers []chain.ValidatorID) *Check {
-	return &p.startRound(now, request, peers).Check
+	return &p.startCycle(now, request, peers).Check
 }
 
-func (p *Prober) startRound(now timing.Instant, request Request, peers []chain.ValidatorID) *round {
+func (p *Prober) startCycle(now timing.Instant, request Request, peers []chain.ValidatorID) *cycle {
 	request.Challenge = max(1, p.config.Random.Uint64())
 	for _, peer := range peers {
 		p.config.Host.SendRequest(peer, request)
 	}
-	r := &round{
-		request: request, record: p.config.Host.GetHighestRecord(), startedAt: now.Monotonic, deadline: now.Monotonic + roundTimeout,
+	r := &cycle{
+		request: request, record: p.config.Host.GetHighestRecord(), startedAt: now.Monotonic, deadline: now.Monotonic + cycleTimeout,
 		pendingPeers: slices.Clone(peers),
 	}
 	if r.record != nil {
 		r.deadline += request.GetLookupTime(r.record.Addresses)
 	}
-	p.rounds = append(p.rounds, r)
+	p.cycles = append(p.cycles, r)
 	p.deadline.ArmBy(now.Monotonic)
 	return r
 }
 
 // startDirectProbes finds a process that all asked peers deny. Each address has its own probe, because one that leads back to
 // this process would answer first.
-func (p *Prober) startDirectProbes(r *round) {
+func (p *Prober) startDirectProbes(r *cycle) {
 	if r.record == nil {
 		return
 	}
@@ -157,30 +157,30 @@ func (p *Prober) startDirectProbes(r *round) {
 	}
 }
 
-func (p *Prober) findRound(challenge uint64) *round {
-	if index := slices.IndexFunc(p.rounds, func(r *round) bool { return r.request.Challenge == challenge }); index >= 0 {
-		return p.rounds[index]
+func (p *Prober) findCycle(challenge uint64) *cycle {
+	if index := slices.IndexFunc(p.cycles, func(r *cycle) bool { return r.request.Challenge == challenge }); index >= 0 {
+		return p.cycles[index]
 	}
 	return nil
 }
 
-func (p *Prober) finishRounds(now time.Duration) {
-	for _, r := range p.rounds {
+func (p *Prober) finishCycles(now time.Duration) {
+	for _, r := range p.cycles {
 		if r.IsFinished = r.canFinish(now); !r.IsFinished {
 			p.deadline.ArmBy(r.deadline)
 		}
 	}
-	p.rounds = slices.DeleteFunc(p.rounds, func(r *round) bool { return r.IsFinished })
+	p.cycles = slices.DeleteFunc(p.cycles, func(r *cycle) bool { return r.IsFinished })
 }
 
 // HandleProof counts a peer's reply. otherProof, if not nil, is that of a second process. The signatures keep a malicious peer
 // from forcing the node into standby.
 func (p *Prober) HandleProof(peer chain.ValidatorID, proof, otherProof *Proof) {
-	r := p.findRound(proof.Challenge)
+	r := p.findCycle(proof.Challenge)
 	if r == nil || !p.removePeer(r, peer) {
 		return
 	}
-	if p.addProof(r, proof) && proof.Nonce == p.config.Nonce && !proof.IsRelayed {
+	if p.addProof(r, proof) && proof.Nonce == p.config.Nonce && !proof.IsForwarded {
 		r.ReachedBy = append(r.ReachedBy, peer)
 	} else {
 		r.FailedBy = append(r.FailedBy, peer)
@@ -190,7 +190,7 @@ func (p *Prober) HandleProof(peer chain.ValidatorID, proof, otherProof *Proof) {
 	}
 }
 
-func (p *Prober) addProof(r *round, proof *Proof) (isValid bool) {
+func (p *Prober) addProof(r *cycle, proof *Proof) (isValid bool) {
 	rules, self := p.config.Rules, p.config.getSelf()
 	isActive := proof.IsActive(rules, self)
 	if !isActive && !proof.isStandby(rules, self) {
@@ -199,7 +199,7 @@ func (p *Prober) addProof(r *round, proof *Proof) (isValid bool) {
 	if proof.Nonce != p.config.Nonce {
 		other := r.addProcess(proof.Nonce)
 		other.isStandby = other.isStandby || !isActive
-		other.isReached = other.isReached || !proof.IsRelayed
+		other.isReached = other.isReached || !proof.IsForwarded
 		if proof.hasValidStatus(rules, self) {
 			other.status = proof.Status
 		}
@@ -209,7 +209,7 @@ func (p *Prober) addProof(r *round, proof *Proof) (isValid bool) {
 
 // HandleDirectResult ends a probe that [Host.StartDirectProbe] started.
 func (p *Prober) HandleDirectResult(challenge uint64, result DirectResult) {
-	if r := p.findRound(challenge); r != nil {
+	if r := p.findCycle(challenge); r != nil {
 		r.pendingDirectCount--
 		if result.IsAnswered && result.Nonce != p.config.Nonce {
 			r.addProcess(result.Nonce)
@@ -220,12 +220,12 @@ func (p *Prober) HandleDirectResult(challenge uint64, result DirectResult) {
 
 // HandlePeerLost stops waiting for the replies of a peer to which no link is left.
 func (p *Prober) HandlePeerLost(peer chain.ValidatorID) {
-	for _, r := range p.rounds {
+	for _, r := range p.cycles {
 		p.removePeer(r, peer)
 	}
 }
 
-func (p *Prober) removePeer(r *round, peer chain.ValidatorID) (wasPending bool) {
+func (p *Prober) removePeer(r *cycle, peer chain.ValidatorID) (wasPending bool) {
 	index := slices.Index(r.pendingPeers, peer)
 	if index >= 0 {
 		r.pendingPeers = slices.Delete(r.pendingPeers, index, index+1)

@@ -17,10 +17,10 @@ const (
 	stampCost = 24 * budget.ByteCost
 )
 
-// relayAccount exempts links from the cost of spreading changes. Their authors decide that cost, so charging it would
+// propagationAccount exempts links from the cost of spreading changes. Their authors decide that cost, so charging it would
 // let them exhaust honest peers' budgets. Each change gives each link a credit for the record and its stamp in both
 // directions, which pays only for records and stamps.
-type relayAccount struct {
+type propagationAccount struct {
 	creditsByLink map[gossip.LinkID]time.Duration
 }
 
@@ -34,7 +34,7 @@ func estimateRecordCost(entries []*addresstable.Entry) (cost time.Duration) {
 	return cost
 }
 
-func (a *relayAccount) addChanges(links map[gossip.LinkID]openLink, changes []*addresstable.Entry) {
+func (a *propagationAccount) addChanges(links map[gossip.LinkID]openLink, changes []*addresstable.Entry) {
 	if len(changes) == 0 {
 		return
 	}
@@ -45,7 +45,7 @@ func (a *relayAccount) addChanges(links map[gossip.LinkID]openLink, changes []*a
 }
 
 // takeRefund returns the part of the cost of a sent or received message that the link's credit covers.
-func (a *relayAccount) takeRefund(id gossip.LinkID, message *gossip.Message, costPerStamp time.Duration) time.Duration {
+func (a *propagationAccount) takeRefund(id gossip.LinkID, message *gossip.Message, costPerStamp time.Duration) time.Duration {
 	cost := estimateRecordCost(message.Pushed) + estimateRecordCost(message.Fetched) + time.Duration(len(message.Stamps))*costPerStamp
 	refund := min(cost, a.creditsByLink[id])
 	if refund > 0 {
@@ -56,7 +56,7 @@ func (a *relayAccount) takeRefund(id gossip.LinkID, message *gossip.Message, cos
 
 // refundMessage requires the Runtime's mutex.
 func (r *Runtime) refundMessage(id gossip.LinkID, message *gossip.Message, costPerStamp time.Duration) {
-	if refund := r.relayed.takeRefund(id, message, costPerStamp); refund > 0 {
+	if refund := r.propagation.takeRefund(id, message, costPerStamp); refund > 0 {
 		r.network.Charge(r.links[id].Peer, -refund)
 	}
 }

@@ -36,9 +36,9 @@ type Status struct {
 	// CheckTime is the time spent in the cryptographic checks of dealings, without the burn.
 	CheckTime     time.Duration
 	EvidenceCount int
-	// DealingRound and ComplaintRound are the current rounds of the two agreements.
-	DealingRound   uint32
-	ComplaintRound uint32
+	// DealingView and ComplaintView are the current views of the two agreements.
+	DealingView   uint32
+	ComplaintView uint32
 	// HasUnsignedReveal means that another member needs a reveal which this one can sign only after it has caught up.
 	HasUnsignedReveal bool
 	// ProgressAtEnd is Members as of the time at which the ceremony ended without a key, or nil until that is recorded.

@@ -10,24 +10,24 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/timing"
 )
 
-// relayState carries one round's partial signatures across an incomplete mesh.
+// proxyState carries one round's partial signatures across an incomplete mesh.
 //
 // A member that cannot complete a round names in its request the members to which it has no connection. The receiver asks
-// those of them to which it is connected, and relays each of their partial signatures that it holds or gets. That request
+// those of them to which it is connected, and proxies each of their partial signatures that it holds or gets. That request
 // names nobody, so requests never loop. Longer paths form because the members on them request the same round themselves.
-// A member relays only what it has verified, so the sender of an invalid signature is always at fault.
+// A member proxies only what it has verified, so the sender of an invalid signature is always at fault.
 //
-// The signers may be connected only through non-members. So every node also relays on its gossip links, by the same rules,
+// The signers may be connected only through non-members. So every node also proxies on its gossip links, by the same rules,
 // for a few of the rounds that are stalled on it.
-type relayState struct {
-	// isRequested means that this node has asked for relayed partial signatures.
+type proxyState struct {
+	// isRequested means that this node has asked for proxied partial signatures.
 	isRequested bool
 	// isOnLinks means that it has also done so on its gossip links, and servesLinks that it serves the subscribers there.
 	isOnLinks, servesLinks bool
 	subscribers            []subscriber
 	// askedMembers has a bit for each position that this node has asked on behalf of a subscriber.
 	askedMembers big.Int
-	// unverified holds the partial signatures that were relayed to this node, or that it is to relay.
+	// unverified holds the partial signatures that were proxied to this node, or that it is to proxy.
 	unverified []candidate
 }
 
@@ -37,7 +37,7 @@ type subscriber struct {
 	missing *big.Int
 }
 
-// collector gathers the partial signatures of pending rounds, and relays them. It owns each round's relayState.
+// collector gathers the partial signatures of pending rounds, and proxies them. It owns each round's proxyState.
 type collector struct {
 	now               *timing.Instant
 	outbox            *outbox
@@ -85,18 +85,18 @@ func (c *collector) addPartial(p *pendingRound, signer int, partial heldPartial)
 	if p.isRequested && !p.signing.isStarted() {
 		c.signer.sendPartial(p)
 	}
-	c.relayPartial(p, signer)
+	c.proxyPartial(p, signer)
 	c.rounds.queueJob(p)
 }
 
-// startRelay takes ownership of missing.
-func (c *collector) startRelay(p *pendingRound, from Route, missing *big.Int) {
-	e, relay := p.epoch, &p.relay
+// startProxy takes ownership of missing.
+func (c *collector) startProxy(p *pendingRound, from Route, missing *big.Int) {
+	e, proxy := p.epoch, &p.proxy
 	// The other members charge this node for its requests, so a peer must not cause them for arbitrary rounds.
 	if p.Round > e.marks.due {
 		return
 	}
-	relay.addSubscriber(from, missing)
+	proxy.addSubscriber(from, missing)
 	var routes []Route
 	var asked big.Int
 	for index, member := range e.Announcement.Members {
@@ -105,8 +105,8 @@ func (c *collector) startRelay(p *pendingRound, from Route, missing *big.Int) {
 		case missing.Bit(signer) == 0 || member.ID == c.peers.Self:
 		case p.hasPartial(signer):
 			c.outbox.chargePeer(from.Peer, requestCost)
-			c.relayPartial(p, signer)
-		case c.peers.meshPeers[member.ID] && relay.askedMembers.Bit(signer) == 0:
+			c.proxyPartial(p, signer)
+		case c.peers.meshPeers[member.ID] && proxy.askedMembers.Bit(signer) == 0:
 			asked.SetBit(&asked, signer, 1)
 			routes = append(routes, Route{Peer: member.ID, IsMesh: true})
 		}
@@ -124,49 +124,49 @@ func (c *collector) startRelay(p *pendingRound, from Route, missing *big.Int) {
 		c.delegationLimiter.consumeRounds(c.now.Monotonic, 1, len(c.peers.meshPeers))
 	}
 	c.load.recordFrames(level, len(routes))
-	relay.askedMembers.Or(&relay.askedMembers, &asked)
+	proxy.askedMembers.Or(&proxy.askedMembers, &asked)
 	c.outbox.counters.Requests += uint64(len(routes))
 	c.outbox.sendMessage(routes, Message{Key: p.Key, Kind: KindRequest, IsUrgent: p.isUrgent})
 }
 
-func (r *relayState) addSubscriber(route Route, missing *big.Int) {
+func (r *proxyState) addSubscriber(route Route, missing *big.Int) {
 	r.subscribers = slices.DeleteFunc(r.subscribers, func(s subscriber) bool { return s.route.Peer == route.Peer && s.route.IsMesh == route.IsMesh })
 	r.subscribers = append(r.subscribers, subscriber{route, missing})
 }
 
 // subscribeLink takes ownership of missing. It causes no work until the round is stalled on this node too.
 func (c *collector) subscribeLink(p *pendingRound, from Route, missing *big.Int) {
-	p.relay.addSubscriber(from, missing)
-	if p.relay.servesLinks {
-		c.relayHeldPartials(p)
+	p.proxy.addSubscriber(from, missing)
+	if p.proxy.servesLinks {
+		c.proxyHeldPartials(p)
 	} else if slices.Contains(p.epoch.gaps.window, p.Round) {
 		c.outbox.wakeAfter(c.now.Monotonic, gapForwardDelay)
 	}
 }
 
-func (c *collector) advanceLinkRelays(e *epochState) {
+func (c *collector) advanceLinkProxies(e *epochState) {
 	for _, p := range e.listNewestCurrent() {
-		if !p.relay.isOnLinks {
+		if !p.proxy.isOnLinks {
 			c.subscribeOnLinks(p)
 		}
-		if p.relay.isOnLinks {
+		if p.proxy.isOnLinks {
 			c.serveLinks(p)
 		}
 	}
 }
 
-// needsLinkRelays is false for a member that is connected to a threshold of honest ones, however many others are faulty.
-func (c *collector) needsLinkRelays(e *epochState) bool {
+// needsLinkProxies is false for a member that is connected to a threshold of honest ones, however many others are faulty.
+func (c *collector) needsLinkProxies(e *epochState) bool {
 	return c.peers.selectConnected(e).GetWeight() < e.committee.GetThreshold()+e.committee.GetFaultLimit()
 }
 
 // serveLinks also signs a round that has become signable since an earlier call.
 func (c *collector) serveLinks(p *pendingRound) {
-	if !p.relay.servesLinks && c.needsLinkRelays(p.epoch) {
-		p.relay.servesLinks = true
-		c.relayHeldPartials(p)
+	if !p.proxy.servesLinks && c.needsLinkProxies(p.epoch) {
+		p.proxy.servesLinks = true
+		c.proxyHeldPartials(p)
 	}
-	if p.relay.servesLinks && !p.signing.isStarted() && p.epoch.canSign(p.Round) {
+	if p.proxy.servesLinks && !p.signing.isStarted() && p.epoch.canSign(p.Round) {
 		c.signer.sendPartial(p)
 	}
 }
@@ -181,11 +181,11 @@ func (c *collector) subscribeOnLinks(p *pendingRound) {
 		interval = uint64(max(1, linkProbePeriod/e.BeaconPeriod))
 	}
 	isProbe := p.Round == e.openedRound || p.Round%interval == 0 || p.Round == e.Rounds.GetHighest()+1
-	isSelected := isProbe || c.now.Monotonic < e.linkRelaysUntil
+	isSelected := isProbe || c.now.Monotonic < e.linkProxiesUntil
 	if !isSelected || p.timers.attemptCount <= firstProbeAttempt || p.mayComplete() {
 		return
 	}
-	if sendAt := c.load.computeSendTime(c.now.Monotonic, p.timers.dueSince+linkRelayDelay, priorityCurrent); sendAt > c.now.Monotonic {
+	if sendAt := c.load.computeSendTime(c.now.Monotonic, p.timers.dueSince+linkProxyDelay, priorityCurrent); sendAt > c.now.Monotonic {
 		c.outbox.WakeAt.ArmBy(sendAt)
 		return
 	}
@@ -193,14 +193,14 @@ func (c *collector) subscribeOnLinks(p *pendingRound) {
 }
 
 func (c *collector) requestOnAllLinks(p *pendingRound, level priority) {
-	p.relay.isOnLinks = true
+	p.proxy.isOnLinks = true
 	routes := c.peers.selectLinks(p.epoch, maxDoublingCount, purposeCurrent)
 	c.load.recordFrames(level, len(routes))
 	c.requestPartials(p, routes)
 }
 
-// repeatLinkRelays subscribes on a new gossip link.
-func (c *collector) repeatLinkRelays(e *epochState, route Route) {
+// repeatLinkProxies subscribes on a new gossip link.
+func (c *collector) repeatLinkProxies(e *epochState, route Route) {
 	rounds := slices.Clone(e.listNewestCurrent())
 	for _, round := range e.gaps.window {
 		if p := e.pending[round]; p != nil && !slices.Contains(rounds, p) {
@@ -208,7 +208,7 @@ func (c *collector) repeatLinkRelays(e *epochState, route Route) {
 		}
 	}
 	for _, p := range rounds {
-		if p.relay.isOnLinks && !route.IsMesh {
+		if p.proxy.isOnLinks && !route.IsMesh {
 			c.outbox.chargePeer(route.Peer, requestCost)
 			c.requestPartials(p, []Route{route})
 		}
@@ -227,51 +227,51 @@ func (c *collector) requestPartials(p *pendingRound, routes []Route) {
 	c.outbox.sendMessage(routes, Message{Key: p.Key, Kind: KindRequest, Unconnected: missing})
 }
 
-func (c *collector) relayHeldPartials(p *pendingRound) {
+func (c *collector) proxyHeldPartials(p *pendingRound) {
 	for _, signer := range slices.Sorted(maps.Keys(p.partials)) {
-		c.relayPartial(p, signer)
+		c.proxyPartial(p, signer)
 	}
 	c.rounds.queueJob(p)
 }
 
-// relayPartial sends a held partial signature to the subscribers that lack it, or first has it verified.
-func (c *collector) relayPartial(p *pendingRound, signer int) {
+// proxyPartial sends a held partial signature to the subscribers that lack it, or first has it verified.
+func (c *collector) proxyPartial(p *pendingRound, signer int) {
 	if signer == p.epoch.position && !c.signer.maySend(p) {
 		return
 	}
 	partial := p.partials[signer]
-	servesLinks := p.relay.servesLinks && (p.timers != nil || p.isRelayedGap()) && !p.epoch.isEarly(p.Round)
+	servesLinks := p.proxy.servesLinks && (p.timers != nil || p.isProxiedGap()) && !p.epoch.isEarly(p.Round)
 	var routes []Route
-	for _, s := range p.relay.subscribers {
+	for _, s := range p.proxy.subscribers {
 		if s.missing.Bit(signer) == 0 || (!s.route.IsMesh && !servesLinks) {
 			continue
 		}
 		if !partial.isVerified {
-			p.relay.addUnverified(candidate{sender: p.epoch.Announcement.Members[signer-1].ID, signer: signer, encoded: partial.encoded})
+			p.proxy.addUnverified(candidate{sender: p.epoch.Announcement.Members[signer-1].ID, signer: signer, encoded: partial.encoded})
 			return
 		}
 		s.missing.SetBit(s.missing, signer, 0)
 		routes = append(routes, s.route)
 	}
-	c.outbox.sendMessage(routes, Message{Key: p.Key, Kind: KindRelayedPartial, Signer: signer, Partial: partial.encoded})
+	c.outbox.sendMessage(routes, Message{Key: p.Key, Kind: KindProxiedPartial, Signer: signer, Partial: partial.encoded})
 }
 
-func (c *collector) handleRelayedPartial(e *epochState, sender chain.ValidatorID, message Message) {
+func (c *collector) handleProxiedPartial(e *epochState, sender chain.ValidatorID, message Message) {
 	p := e.pending[message.Round]
-	// Several members relay the same partial signature, so a late or repeated one costs only its frame.
-	if p == nil || (!p.relay.isRequested && !p.relay.isOnLinks) || p.partials[message.Signer].isVerified {
+	// Several members proxy the same partial signature, so a late or repeated one costs only its frame.
+	if p == nil || (!p.proxy.isRequested && !p.proxy.isOnLinks) || p.partials[message.Signer].isVerified {
 		return
 	}
 	if !e.isWellSized(message.Signer, message.Partial) {
 		c.rounds.excludePeer(p, sender)
 		return
 	}
-	p.relay.addUnverified(candidate{sender: sender, signer: message.Signer, encoded: message.Partial})
+	p.proxy.addUnverified(candidate{sender: sender, signer: message.Signer, encoded: message.Partial})
 	c.rounds.queueJob(p)
 }
 
 // addUnverified keeps one signature per sender and position.
-func (r *relayState) addUnverified(added candidate) {
+func (r *proxyState) addUnverified(added candidate) {
 	isDuplicate := func(c candidate) bool { return c.signer == added.signer && c.sender == added.sender }
 	if !slices.ContainsFunc(r.unverified, isDuplicate) {
 		r.unverified = append(r.unverified, added)
@@ -279,6 +279,6 @@ func (r *relayState) addUnverified(added candidate) {
 }
 
 func (c *collector) handleVerifiedPartial(p *pendingRound, verified candidate) {
-	p.relay.unverified = slices.DeleteFunc(p.relay.unverified, func(other candidate) bool { return other.signer == verified.signer })
+	p.proxy.unverified = slices.DeleteFunc(p.proxy.unverified, func(other candidate) bool { return other.signer == verified.signer })
 	c.addPartial(p, verified.signer, heldPartial{encoded: verified.encoded, isVerified: true})
 }
