@@ -154,6 +154,7 @@ func (n *Node) openEpochs() (err error) {
 			GetTenure: func(announcedAt time.Time) standby.Tenure { return n.gossip.GetTenure(announcedAt) },
 
 			Charge: n.transport.Charge, IsBacklogged: n.transport.IsBacklogged, GetClockOffset: n.transport.GetConfirmedClockOffset,
+			GetRoundTrip: n.transport.GetRoundTrip,
 		},
 		Store:              n.store,
 		RetainEpochs:       n.config.RetainEpochs,

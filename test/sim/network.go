@@ -73,6 +73,14 @@ func (n *Network) DrawDelay(from, to int) time.Duration {
 	return delay
 }
 
+// GetMinRoundTrip returns the round trip between two nodes without jitter and queues.
+func (n *Network) GetMinRoundTrip(from, to int) time.Duration {
+	if n.Conditions.ExtraDelay == nil {
+		return 2 * n.Conditions.MinDelay
+	}
+	return 2*n.Conditions.MinDelay + n.Conditions.ExtraDelay(from, to) + n.Conditions.ExtraDelay(to, from)
+}
+
 // CanReach reports whether messages pass in the given direction now.
 func (n *Network) CanReach(from, to int) bool {
 	fromSide, toSide := n.sides[from], n.sides[to]

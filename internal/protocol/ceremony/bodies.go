@@ -20,7 +20,7 @@ func (c *Ceremony) newExchange() *dissemination.Exchange {
 	return dissemination.New(dissemination.Config{
 		Self: c.parameters.self, PeerOrder: c.peers.uniformOrder, DealingSize: c.parameters.session.DealingSize(),
 		PartSize: partSize, AcceptsParts: c.parameters.acceptsParts,
-		MayHaveLegacyPeers: !c.parameters.hasDealingDigests(), IsBacklogged: c.peers.isBacklogged,
+		MayHaveLegacyPeers: !c.parameters.hasDealingDigests(), IsBacklogged: c.peers.isBacklogged, GetRoundTrip: c.config.GetRoundTrip,
 		IsMissing: func(hash chain.Hash) bool { return c.admission.isMissing(hash) },
 	})
 }
@@ -49,8 +49,8 @@ func (c *Ceremony) advanceBodies() {
 	if c.dealings.isComplete() {
 		c.bodies.StopOffers()
 	}
-	if c.Certificate() != nil {
-		c.bodies.ResumeRemainders()
+	if _, isDecided := c.dealings.agreement.GetDecision(); isDecided || c.Certificate() != nil {
+		c.bodies.DeferAllRemainders()
 	}
 	// Late members get their shares from whole dealings, so this member completes its parts even after its own key.
 	output := c.bodies.Advance(c.selectSyncRate() != noSync || (c.bodies.HasParts() && !c.guard.isStandby))

@@ -58,6 +58,8 @@ type Config struct {
 	GetClockOffset func(member int) (time.Duration, bool)
 	// IsBacklogged reports whether the send queue to a member is so long that its requests get no answer. It may be nil.
 	IsBacklogged func(member int) bool
+	// GetRoundTrip returns that of the connection to a member without queues, or 0 if it is unknown. It may be nil.
+	GetRoundTrip func(member int) time.Duration
 	// ReportsMissingAnnouncement reports whether a connected member would answer a liveness check even without this
 	// ceremony's announcement. It may be nil.
 	ReportsMissingAnnouncement func(member int) bool

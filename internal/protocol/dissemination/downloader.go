@@ -65,6 +65,9 @@ func (d *downloader) handleStatus(p *peer, claimed dealerSet, status *wire.Deali
 	}
 	d.addHoldings(p, claimed)
 	p.reportedLoad = status.GetServedCount()
+	if p.lastSize == 0 && d.GetRoundTrip != nil {
+		p.roundTrip = d.GetRoundTrip(p.member)
+	}
 	if p.request != nil {
 		p.request.isAccepted = true
 	}
@@ -293,6 +296,7 @@ func (d *downloader) advance(isActive bool) {
 		d.expirePushes()
 	}
 	if d.pauseEnd.IsDue(d.now) {
+		d.window.restart()
 		d.resumeRemainders()
 	}
 	if d.timer.IsDue(d.now) {

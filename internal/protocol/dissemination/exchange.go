@@ -63,6 +63,8 @@ type Config struct {
 	IsMissing func(chain.Hash) bool
 	// IsBacklogged reports whether the send queue to a member is so long that its requests get no answer.
 	IsBacklogged func(member int) bool
+	// GetRoundTrip returns that of the connection to a member without queues, or 0 if it is unknown. It may be nil.
+	GetRoundTrip func(member int) time.Duration
 }
 
 // Output lists what to send after one event, in this order.
@@ -156,8 +158,8 @@ func (e *Exchange) AddPart(dealer int) {
 // its link nor its CPU from the votes.
 func (e *Exchange) DeferRemainder(dealer int) { e.downloader.deferRemainder(dealer) }
 
-// ResumeRemainders reports that the votes have ended.
-func (e *Exchange) ResumeRemainders() { e.downloader.resumeRemainders() }
+// DeferAllRemainders reports that no vote needs a whole dealing any more. It also covers the parts that arrive later.
+func (e *Exchange) DeferAllRemainders() { e.downloader.deferAllRemainders() }
 
 // StopOffers reports that the dealings are agreed. A peer that lacks one then knows its holders from their votes, or from the
 // greeting of a new connection.

@@ -587,57 +587,91 @@ func TestOnlyLaggingMemberOnFullLinkFetchesPartsAndThenRemainders(t *testing.T) 
 	}
 }
 
-func TestDeferredRemaindersWaitForTheVotesButNotForEver(t *testing.T) {
-	for name, resume := range map[string]func(*fixture){
-		"certificate": func(f *fixture) { f.runEvent(f.ResumeRemainders) },
-		"stall":       func(f *fixture) { f.wait(time.Millisecond) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			f := newFixture(t, pullMemberCount, func(config *Config) { config.AcceptsParts = true })
-			requireRemainder := func(dealer int) {
-				sent := f.takeRequests(2)[0]
-				if sent.form != FormRemainder || !slices.Equal(sent.dealers, []int{dealer}) {
-					t.Fatalf("the request is %v, expected the remainder of dealer %d", sent, dealer)
-				}
-				f.deliver(sent)
-			}
-			f.runEvent(func() {
-				f.AddPart(9)
-				f.AddPart(10)
-				f.DeferRemainder(9)
-			})
-			f.receiveOffer(2, 9, 10)
-			requireRemainder(10)
-			f.wait(maxRemainderPause - time.Millisecond)
-			// Neither a late dealing nor a further value may renew the pause.
-			f.runEvent(func() {
-				f.AddDealing(3)
-				f.HandleBatch(3, Batch{DealingCount: 1})
-				f.DeferRemainder(9)
-			})
-			f.takeRequests()
-			resume(f)
-			requireRemainder(9)
-		})
+func (f *fixture) deliverRemainder(source, dealer int) {
+	sent := f.takeRequests(source)[0]
+	if sent.form != FormRemainder || !slices.Equal(sent.dealers, []int{dealer}) {
+		f.t.Fatalf("the request is %v, expected the remainder of dealer %d", sent, dealer)
+	}
+	f.deliver(sent)
+}
+
+func TestDeferredRemaindersWaitButNotForEver(t *testing.T) {
+	f := newFixture(t, pullMemberCount, func(config *Config) { config.AcceptsParts = true })
+	f.runEvent(func() {
+		f.AddPart(9)
+		f.AddPart(10)
+		f.DeferRemainder(9)
+	})
+	f.receiveOffer(2, 9, 10)
+	f.deliverRemainder(2, 10)
+	f.wait(remainderPause - time.Millisecond)
+	// Neither a late dealing, a further value nor the decision may renew or end the pause.
+	f.runEvent(func() {
+		f.AddDealing(3)
+		f.HandleBatch(3, Batch{DealingCount: 1})
+		f.DeferRemainder(9)
+		f.DeferAllRemainders()
+	})
+	f.takeRequests()
+	f.wait(time.Millisecond)
+	f.deliverRemainder(2, 9)
+}
+
+func TestRemaindersAfterTheDecisionWaitForThePauseAfterTheLastPart(t *testing.T) {
+	f := newFixture(t, pullMemberCount, func(config *Config) { config.AcceptsParts = true })
+	f.runEvent(func() {
+		f.AddPart(9)
+		f.DeferAllRemainders()
+	})
+	f.receiveOffer(2, 9)
+	f.wait(remainderPause - time.Millisecond)
+	f.runEvent(func() { f.AddPart(10) })
+	f.receiveOffer(3, 10)
+	f.wait(remainderPause - time.Millisecond)
+	f.takeRequests()
+	f.downloader.window.size = 10 * initialWindowSize
+	f.wait(time.Millisecond)
+	if f.takeRequests(3, 2); f.downloader.window.size != initialWindowSize {
+		t.Errorf("the window has %d bytes after the pause, expected %d", f.downloader.window.size, initialWindowSize)
 	}
 }
 
-func TestRemaindersAfterTheVotesKeepAShorterQueue(t *testing.T) {
-	for _, hasVoted := range []bool{false, true} {
+func TestRemaindersAfterThePauseKeepAShorterQueue(t *testing.T) {
+	for _, hasPaused := range []bool{false, true} {
 		f := newFixture(t, pullMemberCount, func(config *Config) { config.AcceptsParts = true })
-		f.queueDelay = targetQueueDelay * 3 / 4
 		for _, dealer := range listRange(101, pullMemberCount) {
 			f.runEvent(func() { f.AddPart(dealer) })
 		}
-		if hasVoted {
-			f.runEvent(f.ResumeRemainders)
+		if hasPaused {
+			f.runEvent(f.DeferAllRemainders)
+			f.wait(remainderPause)
 		}
+		f.queueDelay = targetQueueDelay * 3 / 4
 		f.announceAll(100)
 		f.answerAll(f.deliver)
-		if size := f.downloader.window.size; (size < initialWindowSize) != hasVoted {
-			t.Errorf("the window has %d bytes with hasVoted %v, expected it to shrink only after the votes", size, hasVoted)
+		if size := f.downloader.window.size; (size < initialWindowSize) != hasPaused {
+			t.Errorf("the window has %d bytes with hasPaused %v, expected it to shrink only after the pause", size, hasPaused)
 		}
 	}
+}
+
+func TestNearestUntriedSourceIsAskedFirst(t *testing.T) {
+	const nearSource = 100
+	f := newFixture(t, pullMemberCount, func(config *Config) {
+		config.GetRoundTrip = func(member int) time.Duration {
+			if member == nearSource {
+				return time.Millisecond
+			}
+			return 90 * time.Millisecond
+		}
+	})
+	f.isInactive = true
+	for _, source := range []int{2, nearSource, pullMemberCount} {
+		f.receiveOffer(source, 9)
+	}
+	f.isInactive = false
+	f.runEvent(func() {})
+	f.takeRequests(nearSource)
 }
 
 func TestUnaskedPartDoesNotTurnMemberToParts(t *testing.T) {

@@ -9,9 +9,10 @@ import (
 )
 
 const (
-	// maxRemainderPause exceeds the time from the last part to the certificate. The pause must end without one too, because a
-	// member that the quorum needs may reach a whole dealing only through this one.
-	maxRemainderPause = 5 * time.Second
+	// remainderPause runs from the last deferred part. It exceeds the time to this member's key, and to those of the members
+	// behind the same link. It ends without a key too, because a member that the quorum needs may reach a whole dealing only
+	// through this one.
+	remainderPause = 5 * time.Second
 	// The budget for duplicates is baseDuplicateSize, and the new bytes divided by duplicateDivisor.
 	baseDuplicateSize, duplicateDivisor = 128 << 10, 8
 )
@@ -71,6 +72,8 @@ type missingTable struct {
 	// pauseEnd is armed while the deferred remainders wait.
 	pauseEnd      timing.Deadline
 	hasPauseEnded bool
+	// defersAllRemainders means that no vote needs a whole dealing.
+	defersAllRemainders bool
 
 	pushTimer  timing.Deadline
 	lastPushAt time.Duration
@@ -125,6 +128,9 @@ func (t *missingTable) addPart(dealer int) {
 		t.dealings[dealer].hasPart = true
 		t.partCount++
 		t.dealings[dealer].lateCount = 0
+		if t.defersAllRemainders {
+			t.deferRemainder(dealer)
+		}
 		t.updateExclusion(dealer)
 	}
 }
@@ -132,17 +138,27 @@ func (t *missingTable) addPart(dealer int) {
 func (t *missingTable) deferRemainder(dealer int) {
 	if !t.hasPauseEnded && !t.dealings[dealer].isRemainderDeferred {
 		t.dealings[dealer].isRemainderDeferred = true
-		t.pauseEnd = timing.NewDeadline(t.now + maxRemainderPause)
+		t.pauseEnd = timing.NewDeadline(t.now + remainderPause)
 		t.updateExclusion(dealer)
+	}
+}
+
+func (t *missingTable) deferAllRemainders() {
+	if t.defersAllRemainders {
+		return
+	}
+	t.defersAllRemainders = true
+	for _, dealer := range t.PeerOrder {
+		if t.dealings[dealer].hasPart {
+			t.deferRemainder(dealer)
+		}
 	}
 }
 
 func (t *missingTable) resumeRemainders() {
 	t.hasPauseEnded = true
-	if t.pauseEnd.IsArmed() {
-		t.pauseEnd.Stop()
-		t.updateExclusions()
-	}
+	t.pauseEnd.Stop()
+	t.updateExclusions()
 }
 
 // selectForm returns what to request of a dealer's dealing.

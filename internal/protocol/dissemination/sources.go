@@ -13,6 +13,8 @@ const (
 
 	// A rank is an expected latency, and the lowest goes first. explorationRank puts an untried source behind the usual ones.
 	explorationRank = 200 * time.Millisecond
+	// An untried source's connection is cold, so it needs firstBatchRoundTripCount round trips for firstBatchSize.
+	firstBatchRoundTripCount = 3
 	// loadRank is added for each whole transcript that a source has served.
 	loadRank = 20 * time.Millisecond
 	// The time since a source's last status counts divided by silenceDivisor, because the source may have stopped.
@@ -43,6 +45,8 @@ type sourceState struct {
 	// lastLatency and lastSize describe the last request, if it was delivered.
 	lastLatency time.Duration
 	lastSize    int
+	// roundTrip stands for lastLatency while the source is untried.
+	roundTrip time.Duration
 	// reportedLoad is the number of dealings that the peer says it has served.
 	reportedLoad uint32
 	hasPushed    bool
@@ -125,6 +129,7 @@ func (l *candidateList) computeRank(p *peer, medianLatency time.Duration) time.D
 	if p.lastSize > 0 {
 		return rank + p.lastLatency
 	}
+	rank += firstBatchRoundTripCount * p.roundTrip
 	// The secret order keeps all members from choosing the same source.
 	return rank + 2*medianLatency + explorationRank + explorationRank/2*time.Duration(l.orderIndexes[p.member])/memberCount
 }

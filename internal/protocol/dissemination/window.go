@@ -98,6 +98,9 @@ func (w *window) computeTarget() time.Duration {
 	return targetQueueDelay/2 + targetQueueDelay*initialWindowSize/time.Duration(initialWindowSize+w.size)
 }
 
+// restart follows an idle time. The size may date from when this member had a shared link to itself.
+func (w *window) restart() { w.size = max(min(w.size, initialWindowSize), w.minSize) }
+
 func (w *window) resize(change int) { w.size = max(w.size+change, w.minSize) }
 
 // computeTransferTimeout returns the time in which a peer answers with size bytes, if neither end has a queue.

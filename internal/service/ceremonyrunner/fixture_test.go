@@ -66,6 +66,7 @@ func newFixture(t *testing.T) *fixture {
 		Send:           f.recordPayload,
 		Charge:         func(peer chain.ValidatorID, cost time.Duration) { f.charges[peer] += cost },
 		IsBacklogged:   func(chain.ValidatorID) bool { return f.isBacklogged },
+		GetRoundTrip:   func(chain.ValidatorID) time.Duration { return 0 },
 		GetClockOffset: func(chain.ValidatorID) (time.Duration, bool) { return f.clockOffset, true },
 		OnFailure:      func(err error) { t.Error(err) },
 	})

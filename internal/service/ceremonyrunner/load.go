@@ -59,6 +59,7 @@ func (r *Runtime) Load(announcement *chain.Announcement, isArchived bool) (*Runn
 		StartedAt:      runner.startedAt,
 		GetClockOffset: func(member int) (time.Duration, bool) { return r.config.GetClockOffset(runner.getMemberID(member)) },
 		IsBacklogged:   runner.isBacklogged,
+		GetRoundTrip:   func(member int) time.Duration { return r.config.GetRoundTrip(runner.getMemberID(member)) },
 		ReportsMissingAnnouncement: func(member int) bool {
 			return r.reportsMissingAnnouncement(runner.getMemberID(member))
 		},

@@ -62,6 +62,8 @@ type Config struct {
 	Charge func(chain.ValidatorID, time.Duration)
 	// IsBacklogged reports whether the send queue to a peer is long.
 	IsBacklogged func(chain.ValidatorID) bool
+	// GetRoundTrip returns that of the connection to a peer without queues, or 0 if it is unknown.
+	GetRoundTrip func(chain.ValidatorID) time.Duration
 	// GetClockOffset returns a connected peer's wall clock minus this node's. It must not take a late heartbeat for a clock
 	// that is behind.
 	GetClockOffset func(chain.ValidatorID) (time.Duration, bool)

@@ -161,6 +161,7 @@ func (n *testNetwork) openNode(node *testNode) error {
 			Key: node.key, Pacer: workers, Logger: logger, Network: &file, Clock: steppedClock{clocktest.New(), &node.clockOffset},
 			Charge:         func(chain.ValidatorID, time.Duration) {},
 			IsBacklogged:   func(chain.ValidatorID) bool { return false },
+			GetRoundTrip:   func(chain.ValidatorID) time.Duration { return 0 },
 			GetClockOffset: func(chain.ValidatorID) (time.Duration, bool) { return getOffset(), true },
 			GetTenure: func(time.Time) standby.Tenure {
 				if !isOpened.Load() {

@@ -73,9 +73,12 @@ func (p *process) buildConfig(clock clock.Clock) ceremonyrunner.Config {
 		Key:     n.keys[n.member], Clock: clock, Store: n, Queue: observedQueue{p.queue, p}, Verifier: verifier{p},
 		Send: p.sendPayload, Charge: p.budgets.Charge, GetClockOffset: p.getClockOffset,
 		IsBacklogged: func(peer chain.ValidatorID) bool { return p.isBacklogged(n.positions[peer]) },
-		Logger:       slog.New(slog.DiscardHandler),
-		OnFailure:    func(err error) { n.reportViolation("runtime: member %d failed: %v", n.member, err) },
-		GetTenure:    n.getTenure,
+		GetRoundTrip: func(peer chain.ValidatorID) time.Duration {
+			return n.network.GetMinRoundTrip(n.address, n.getNode(n.positions[peer]).address)
+		},
+		Logger:    slog.New(slog.DiscardHandler),
+		OnFailure: func(err error) { n.reportViolation("runtime: member %d failed: %v", n.member, err) },
+		GetTenure: n.getTenure,
 	}
 }
 

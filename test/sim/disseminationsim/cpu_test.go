@@ -90,3 +90,12 @@ func stealTime(s *simulation) {
 		m.cores.StealInBursts(float64(50+s.Rand.IntN(31))/100, 10*time.Millisecond, s.DrawDuration(50*time.Millisecond, 500*time.Millisecond), m.runBacklog)
 	}
 }
+
+// stealFromThinMembers makes each member on a thin link lose 15 to 35% of its time, in bursts of up to 50 to 300 ms.
+func stealFromThinMembers(s *simulation) {
+	for _, m := range s.members {
+		if m.isThin {
+			m.cores.StealInBursts(float64(15+s.Rand.IntN(21))/100, 10*time.Millisecond, s.DrawDuration(50*time.Millisecond, 300*time.Millisecond), m.runBacklog)
+		}
+	}
+}

@@ -41,6 +41,7 @@ var measuredRows = []struct {
 	{"512_thin_links_stop", 512, []scenario{useRegions, thinLinks, stopThird(300 * time.Millisecond)}},
 	{"512_thin_links_restart", 512, []scenario{useRegions, thinLinks, restartAll}},
 	{"512_cpu", 512, []scenario{useRegions, sharedLinks, virtualCores}},
+	{"512_thin_steal", 512, []scenario{useRegions, sharedLinks, limitCores(1), stealFromThinMembers}},
 	{"512_late_dealer", 512, []scenario{useRegions, virtualCores, delayOneDealer}},
 	{"512_steal", 512, []scenario{useRegions, sharedLinks, virtualCores, stealTime}},
 	{"512_steal_stop", 512, []scenario{useRegions, sharedLinks, virtualCores, stealTime, stopThird(time.Second)}},

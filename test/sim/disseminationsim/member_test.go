@@ -50,7 +50,9 @@ type member struct {
 	// usableAt is when the last dealing arrived in any form, and completedAt when the last became whole.
 	usableAt, completedAt                                       time.Duration
 	sentSize, receivedSize, lackedSize, frameCount, closedCount int
-	trace                                                       string
+	// usableSize is the receivedSize at usableAt.
+	usableSize int
+	trace      string
 }
 
 type stream struct {
@@ -73,7 +75,8 @@ func (s *simulation) newMember(position int) *member {
 	m.exchange = dissemination.New(dissemination.Config{
 		Self: position, PeerOrder: order, DealingSize: s.bodySizes[dissemination.FormWhole],
 		PartSize: s.bodySizes[dissemination.FormPart], AcceptsParts: *partsFlag,
-		IsMissing: func(chain.Hash) bool { return false }, IsBacklogged: func(int) bool { return false },
+		GetRoundTrip: func(peer int) time.Duration { return s.network.GetMinRoundTrip(position, peer) },
+		IsMissing:    func(chain.Hash) bool { return false }, IsBacklogged: func(int) bool { return false },
 	})
 	return m
 }
@@ -142,7 +145,7 @@ func (m *member) addDealing(dealer int) {
 }
 
 func (m *member) markUsable() {
-	m.usableAt = m.Elapsed()
+	m.usableAt, m.usableSize = m.Elapsed(), m.receivedSize
 	m.startCheck()
 }
 

@@ -113,10 +113,7 @@ func (s *simulation) scheduleCertificate() (isScheduled bool) {
 	}
 	s.After(votingTime, func() {
 		for _, m := range s.members {
-			m.queueEvent(func() {
-				m.exchange.StopOffers()
-				m.exchange.ResumeRemainders()
-			})
+			m.queueEvent(m.exchange.StopOffers)
 		}
 	})
 	return true
@@ -141,6 +138,8 @@ type result struct {
 	seconds, fastSeconds, usableSeconds       samples
 	sentMegabytes, receivedRatio, frameCounts samples
 	closedCount                               int
+	// thinMegabytes is what the members on thin links had received when they held their parts.
+	thinMegabytes samples
 	// The queues of the thin links are sampled in milliseconds, until the last member has finished.
 	uplinkQueues, downlinkQueues samples
 	// trace is that of the last member to hold its parts.
@@ -179,7 +178,9 @@ func (s *simulation) run() (r result) {
 		seconds := (m.completedAt - startTime).Seconds()
 		r.usableSeconds = append(r.usableSeconds, (m.usableAt - startTime).Seconds())
 		r.seconds = append(r.seconds, seconds)
-		if !m.isThin {
+		if m.isThin {
+			r.thinMegabytes = append(r.thinMegabytes, float64(m.usableSize)/1e6)
+		} else {
 			r.fastSeconds = append(r.fastSeconds, seconds)
 		}
 		r.sentMegabytes = append(r.sentMegabytes, float64(m.sentSize)/1e6)
@@ -200,7 +201,7 @@ func (r result) String() string {
 	format := func(values samples, precision int) string {
 		return fmt.Sprintf("%.*f/%.*f", precision, values.getQuantile(0.5), precision, values.getQuantile(1))
 	}
-	return fmt.Sprintf("complete %v; median/worst: %s s (fast links %s, parts %s); sent %s MB; received/lacked %s; frames %s; closed %d; queue p50/p99 up %.0f/%.0f down %.0f/%.0f ms%s",
-		r.isComplete, format(r.seconds, 2), format(r.fastSeconds, 2), format(r.usableSeconds, 2), format(r.sentMegabytes, 1), format(r.receivedRatio, 2), format(r.frameCounts, 0), r.closedCount,
+	return fmt.Sprintf("complete %v; median/worst: %s s (fast links %s, parts %s after %s MB on thin links); sent %s MB; received/lacked %s; frames %s; closed %d; queue p50/p99 up %.0f/%.0f down %.0f/%.0f ms%s",
+		r.isComplete, format(r.seconds, 2), format(r.fastSeconds, 2), format(r.usableSeconds, 2), format(r.thinMegabytes, 1), format(r.sentMegabytes, 1), format(r.receivedRatio, 2), format(r.frameCounts, 0), r.closedCount,
 		r.uplinkQueues.getQuantile(0.5), r.uplinkQueues.getQuantile(0.99), r.downlinkQueues.getQuantile(0.5), r.downlinkQueues.getQuantile(0.99), r.trace)
 }
