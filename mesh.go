@@ -68,7 +68,7 @@ func (n *Node) openMesh() error {
 		HasGossipLink: func() bool { return len(n.gossip.ListLinks()) > 0 },
 		Handler: meshservice.Router{
 			Ceremonies: n.epochs, QueueEvent: ceremonyEvents.AddEvent, Beacon: n.beacon, Attestations: n.attestations, Members: n.members,
-			Charge: n.transport.Charge, HandleEarliestRecord: n.gossip.HandleEarliestRecord,
+			Charge: n.transport.Charge, RecordFrame: n.members.RecordFrame, HandleEarliestRecord: n.gossip.HandleEarliestRecord,
 		},
 		EncodeHoldNotice: n.members.EncodeHeldReport,
 		Clock:            n.clock,

@@ -19,7 +19,7 @@ import (
 const (
 	// TickInterval trades wakeups against the time until a condition that nobody asks for is logged.
 	TickInterval = 5 * time.Second
-	// checkTicks is the age of a member's last report at which it is asked for another. With silentTicks and the delay of
+	// checkTicks is the age of a member's last frame at which it is asked for its report. With silentTicks and the delay of
 	// quorum_at_risk, it stays below one minute.
 	checkTicks = 5
 	// silentTicks is the time that a member has for its reply.
@@ -36,6 +36,7 @@ var ownProblems = []api.MemberProblem{"", api.ProblemEncryptionKeyMismatch, api.
 //
 // A member sends its report when a mesh connection opens, when the report changes and on request. The requests find
 // silent members, also while the burn suspends heartbeats. A request holds a report, so one exchange serves both ends.
+// A member that sends other frames, such as those of rounds, needs no request.
 type MemberMonitor struct {
 	sendFrame func(chain.ValidatorID, []byte)
 
@@ -44,6 +45,8 @@ type MemberMonitor struct {
 	members  map[chain.ValidatorID]*memberState
 	tick     int
 	lastWait CeremonyWait
+	// waitTick is the first tick that had lastWait.
+	waitTick int
 }
 
 type memberState struct {
@@ -51,6 +54,8 @@ type memberState struct {
 	// report stays nil for a peer of wire version 2.
 	report     *wire.MemberReport
 	reportTick int
+	// frameTick is when the last frame of any kind arrived.
+	frameTick int
 	// requestTick is when the unanswered request was sent, or 0.
 	requestTick int
 }
@@ -135,31 +140,44 @@ func (m *MemberMonitor) HandleFrame(_ context.Context, peer chain.ValidatorID, r
 	if len(report.Epochs) > MaxReportedEpochs {
 		return nil
 	}
-	m.members[peer] = &memberState{isConnected: true, report: report, reportTick: m.tick}
+	m.members[peer] = &memberState{isConnected: true, report: report, reportTick: m.tick, frameTick: m.tick}
 	if report.NeedsReply {
 		m.sendFrame(peer, encodeMemberReport(m.report))
 	}
 	return nil
 }
 
-// HandleTick must be called every TickInterval. It looks for silent members only if checksMembers is true, and without
-// delay if the same wait has lasted since the previous tick.
+// RecordFrame postpones the next request to peer.
+func (m *MemberMonitor) RecordFrame(peer chain.ValidatorID) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if state := m.members[peer]; state != nil {
+		state.frameTick = m.tick
+	}
+}
+
+// HandleTick must be called every TickInterval. It looks for silent members only if checksMembers is true. When a wait has
+// lasted one tick, it asks all of them at once. It does not repeat that during the same wait, because the awaited member is
+// usually still burning, and would have to answer the whole committee in every tick.
 func (m *MemberMonitor) HandleTick(checksMembers bool, wait CeremonyWait) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.tick++
-	maxReportAge := checkTicks
-	if wait != (CeremonyWait{}) && wait == m.lastWait {
-		maxReportAge = 1
+	if wait != m.lastWait {
+		m.lastWait = wait
+		m.waitTick = m.tick
 	}
-	m.lastWait = wait
+	maxFrameAge := checkTicks
+	if wait != (CeremonyWait{}) && m.tick == m.waitTick+1 {
+		maxFrameAge = 1
+	}
 	payload := encodeMemberReport(&wire.MemberReport{Epochs: m.report.Epochs, NeedsReply: true})
 	for peer, state := range m.members {
 		canReply := state.report != nil && !state.report.IsHeld
 		switch {
 		case !state.isConnected && !m.hasHeldReport(state):
 			delete(m.members, peer)
-		case checksMembers && canReply && state.requestTick == 0 && m.tick-state.reportTick >= maxReportAge:
+		case checksMembers && canReply && state.requestTick == 0 && m.tick-state.frameTick >= maxFrameAge:
 			state.requestTick = m.tick
 			m.sendFrame(peer, payload)
 		}

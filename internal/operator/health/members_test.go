@@ -162,6 +162,32 @@ func TestBlockedCeremonyFindsSilentMembersWithinFourTicks(t *testing.T) {
 	c.expectProblem("", true, c.ids[4:]...)
 }
 
+func TestLongWaitCausesOneEarlyCheck(t *testing.T) {
+	const peerCount, checkCount = 9, 4
+	c := newTestCommittee(t, peerCount)
+	for range 2 + (checkCount-1)*checkTicks {
+		c.HandleTick(true, CeremonyWait{phase: api.PhaseReporting})
+		c.deliverFrames()
+	}
+	if c.sentCount != checkCount*peerCount {
+		t.Errorf("sent %d frames, expected %d", c.sentCount, checkCount*peerCount)
+	}
+}
+
+func TestMemberIsAskedOnlyAfterItsOtherFramesEnd(t *testing.T) {
+	c := newTestCommittee(t, 1)
+	for range 3 * checkTicks {
+		c.runTicks(1)
+		c.RecordFrame(c.ids[0])
+	}
+	if c.sentCount > 0 {
+		t.Errorf("sent %d frames to a member that sends its own, expected none", c.sentCount)
+	}
+	c.paused = c.ids
+	c.runTicks(checkTicks + silentTicks)
+	c.expectProblem(api.ProblemUnreachable, true, c.ids...)
+}
+
 func TestChecksCauseBoundedTraffic(t *testing.T) {
 	const peerCount, checkCount, checkInterval = 149, 12, 25 * time.Second
 	for _, ticksPerReply := range []int{1, 2} {

@@ -20,7 +20,7 @@ func startQueue(ctx context.Context, queue *EventQueue) {
 func TestBeaconFramePassesTheQueuedCeremonyFramesOfItsConnection(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ceremonies, beacon, queue := &countingReceiver[wire.CeremonyFrame]{}, &countingReceiver[wire.BeaconFrame]{}, NewEventQueue()
-		router := Router{Ceremonies: ceremonies, QueueEvent: queue.AddEvent, Beacon: beacon}
+		router := Router{Ceremonies: ceremonies, QueueEvent: queue.AddEvent, Beacon: beacon, RecordFrame: func(chain.ValidatorID) {}}
 		for _, payload := range []string{"\x0a\x00", "\x0a\x00", "\x12\x00"} {
 			require.NoError(t, router.HandleFrame(t.Context(), chain.ValidatorID{1}, []byte(payload)))
 		}

@@ -28,6 +28,8 @@ type Router struct {
 	Attestations Receiver[wire.AttestationFrame]
 	Members      Receiver[wire.MemberReport]
 	Charge       func(peer chain.ValidatorID, cost time.Duration)
+	// RecordFrame is called for every well-formed frame.
+	RecordFrame func(peer chain.ValidatorID)
 	// HandleEarliestRecord is called before the payload of the same frame is passed on. An error closes the connection.
 	HandleEarliestRecord func(peer chain.ValidatorID, record *wire.GossipRecord) error
 }
@@ -55,6 +57,7 @@ func (r Router) HandleFrame(ctx context.Context, peer chain.ValidatorID, payload
 		r.Charge(peer, unusableFrameCost)
 		return fmt.Errorf("decode mesh frame of %d bytes: %w", len(payload), err)
 	}
+	r.RecordFrame(peer)
 	if record := frame.EarliestRecord; record != nil {
 		if err := r.HandleEarliestRecord(peer, record); err != nil {
 			r.Charge(peer, unusableFrameCost)

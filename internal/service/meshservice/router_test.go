@@ -40,9 +40,11 @@ func TestRouterDispatchesKnownPayloadsAndChargesOthers(t *testing.T) {
 		ceremonies, beacon := &countingReceiver[wire.CeremonyFrame]{}, &countingReceiver[wire.BeaconFrame]{}
 		attestations, members := &countingReceiver[wire.AttestationFrame]{}, &countingReceiver[wire.MemberReport]{}
 		var charged time.Duration
+		var isRecorded bool
 		router := Router{
 			Ceremonies: ceremonies, QueueEvent: runAtOnce, Beacon: beacon, Attestations: attestations, Members: members,
-			Charge: func(_ chain.ValidatorID, cost time.Duration) { charged += cost },
+			Charge:      func(_ chain.ValidatorID, cost time.Duration) { charged += cost },
+			RecordFrame: func(chain.ValidatorID) { isRecorded = true },
 		}
 		router.PeerConnected(chain.ValidatorID{1})
 		router.PeerConnected(chain.ValidatorID{2})
@@ -50,6 +52,9 @@ func TestRouterDispatchesKnownPayloadsAndChargesOthers(t *testing.T) {
 		err := router.HandleFrame(t.Context(), chain.ValidatorID{1}, []byte(payload))
 		if actual := (outcome{ceremonies.frameCount, beacon.frameCount, attestations.frameCount, members.frameCount, charged > 0, err != nil}); actual != expected {
 			t.Errorf("payload %x gives %+v, expected %+v", payload, actual, expected)
+		}
+		if isRecorded == expected.isError {
+			t.Errorf("payload %x is recorded: %t, expected %t", payload, isRecorded, !expected.isError)
 		}
 		if ceremonies.peerCount != 1 || beacon.peerCount != 1 || attestations.peerCount != 1 || members.peerCount != 1 {
 			t.Errorf("the receivers count %d, %d, %d and %d peers, expected 1", ceremonies.peerCount, beacon.peerCount, attestations.peerCount, members.peerCount)
@@ -61,6 +66,7 @@ func TestRouterHandlesEarliestRecordBeforePayload(t *testing.T) {
 	for recordError, expectedCount := range map[error]int{nil: 1, errors.New("invalid signature"): 0} {
 		ceremonies, countAtRecord := &countingReceiver[wire.CeremonyFrame]{}, -1
 		router := Router{Ceremonies: ceremonies, QueueEvent: runAtOnce, Charge: func(chain.ValidatorID, time.Duration) {}}
+		router.RecordFrame = func(chain.ValidatorID) {}
 		router.HandleEarliestRecord = func(chain.ValidatorID, *wire.GossipRecord) error {
 			countAtRecord = ceremonies.frameCount
 			return recordError
