@@ -40,3 +40,8 @@ func disableCaching(file *os.File) (restore func()) {
 	}
 	return func() { _, _ = unix.FcntlInt(file.Fd(), unix.F_SETFL, flags) } // The descriptor had these flags.
 }
+
+// UnmapPages removes the pages of a shared file mapping from the resident set. They stay in the page cache, and the mapping stays valid.
+func UnmapPages(address uintptr, size int64) {
+	_, _, _ = unix.Syscall(unix.SYS_MADVISE, address, uintptr(size), unix.MADV_DONTNEED) // A failure leaves the pages resident.
+}

@@ -18,3 +18,6 @@ func DisableReadahead(*os.File) {}
 
 // disableCaching does nothing, because macOS has no O_DIRECT.
 func disableCaching(*os.File) (restore func()) { return func() {} }
+
+// UnmapPages does nothing, because MADV_DONTNEED is only a hint on macOS.
+func UnmapPages(uintptr, int64) {}

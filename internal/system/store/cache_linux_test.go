@@ -2,7 +2,9 @@ package store
 
 import (
 	"fmt"
+	"os"
 	"runtime"
+	"strings"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -46,6 +48,25 @@ func TestNoOperationWaitsForTheDiskInAPageFault(t *testing.T) {
 				t.Errorf("%s of prefix %d caused %d major page faults, expected 0", name, index, count)
 			}
 		}
+	}
+}
+
+func TestResidentMemoryDoesNotGrowWithTheFile(t *testing.T) {
+	const recordCount, recordSize = 50, 13_000
+	store := openStore(t, t.TempDir())
+	for index := range recordCount {
+		require.NoError(t, store.Write(Record{testBucket, fmt.Appendf(nil, "%04d", index), make([]byte, recordSize)}))
+	}
+	// This record exceeds the free pages, so it grows the file.
+	require.NoError(t, store.Write(Record{testBucket, []byte("last"), make([]byte, 20*recordSize)}))
+	mappings, err := os.ReadFile("/proc/self/smaps")
+	require.NoError(t, err)
+	_, mapping, _ := strings.Cut(string(mappings), fmt.Sprintf("\n%x-", store.database.Info().Data))
+	_, mapping, _ = strings.Cut(mapping, "Rss:")
+	var residentKiB int
+	_, err = fmt.Sscan(mapping, &residentKiB)
+	if err != nil || residentKiB > 0 {
+		t.Errorf("%d KiB of the file are resident, %v; expected 0", residentKiB, err)
 	}
 }
 

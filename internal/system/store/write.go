@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"go.etcd.io/bbolt"
+
+	"github.com/tuvara-chain/tuvara/internal/system/diskio"
 )
 
 // change stores value under one key, or deletes a range if value is nil.
@@ -159,6 +161,10 @@ func (s *Store) commitChanges(changes []change) (err error) {
 	next, err := s.completeCommit(current.metas.getNewest().getTransactionID()+1, known)
 	if err := cmp.Or(err, s.checkPath()); err != nil {
 		return err
+	}
+	// bbolt maps each page that it changes, so the resident set would otherwise grow with the file, by each epoch's records.
+	if size := current.metas.getUsedSize(); size < next.metas.getUsedSize() {
+		diskio.UnmapPages(s.database.Info().Data, size)
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
