@@ -16,6 +16,7 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/protocol/standby"
 	"github.com/tuvara-chain/tuvara/internal/service/gossipservice"
 	"github.com/tuvara-chain/tuvara/internal/service/routing"
+	"github.com/tuvara-chain/tuvara/internal/service/supervisor"
 )
 
 // takeoverCommitTime is the duration of a commit after which a process in standby takes over. Probes of a process that
@@ -58,7 +59,7 @@ func (n *Node) openGossip() error {
 		Hooks: gossipservice.Hooks{
 			Certificates:    &gossipservice.GuardedCertificates{Certificates: n.epochs},
 			OnAddressChange: func(entry *addresstable.Entry) { n.mesh.NotifyAddressChange(entry.Validator) },
-			OnRecord:        n.handleAddressRecord,
+			OnRecord:        n.publisher.PublishAddress,
 			OnStandby:       n.handleStandbyChange,
 			OnTenure:        n.epochs.NotifyTenure,
 			IsBusy:          func() bool { return n.pacer.Stats().RunningCount > 0 },
@@ -74,7 +75,7 @@ func (n *Node) openGossip() error {
 	}
 	n.gossip.RegisterTopic(gossip.TopicBeacon, routing.BeaconTopic{Beacon: n.beacon})
 	n.gossip.RegisterTopic(gossip.TopicAttestation, n.attestations)
-	n.services = append(n.services, n.gossip.Run, requests.Run)
+	n.supervisor.AddServices(n.gossip.Run, requests.Run)
 	if isTakeoverConfirmed {
 		return requests.RemoveTakeoverFile()
 	}
@@ -83,12 +84,7 @@ func (n *Node) openGossip() error {
 
 // GetAddresses returns the durable address records, the node's own included.
 func (n *Node) GetAddresses() []api.AddressRecord {
-	entries := n.gossip.ListRecords()
-	converted := make([]api.AddressRecord, len(entries))
-	for index, entry := range entries {
-		converted[index] = views.ConvertRecord(entry.Record)
-	}
-	return converted
+	return views.ConvertRecords(n.gossip.ListRecords())
 }
 
 // GetAddress returns one validator's durable address record, or [api.ErrNotFound].
@@ -103,7 +99,7 @@ func (n *Node) GetAddress(id chain.ValidatorID) (api.AddressRecord, error) {
 // PutAddresses publishes the node's addresses until its next start, and returns the durable record.
 // It is [api.ErrConflict] in standby.
 func (n *Node) PutAddresses(ctx context.Context, addresses []string) (api.AddressRecord, error) {
-	record, err := callService(ctx, n, func(ctx context.Context) (addresstable.Record, error) { return n.gossip.Publish(ctx, addresses) })
+	record, err := supervisor.Call(ctx, n.supervisor, func(ctx context.Context) (addresstable.Record, error) { return n.gossip.Publish(ctx, addresses) })
 	switch {
 	case errors.Is(err, addresstable.ErrInvalidAddress):
 		err = api.Errorf(api.ErrInvalid, "%w", err)
@@ -113,15 +109,10 @@ func (n *Node) PutAddresses(ctx context.Context, addresses []string) (api.Addres
 	return views.ConvertRecord(record), err
 }
 
-func (n *Node) handleAddressRecord(entry *addresstable.Entry) {
-	record := views.ConvertRecord(entry.Record)
-	n.events.Publish(api.Event{Kind: api.EventAddress, Record: &record})
-}
-
 func (n *Node) handleStandbyChange(isStandby bool) {
 	n.epochs.SetStandby(isStandby)
 	n.beacon.NotifyEpochChange()
-	n.events.Publish(api.Event{Kind: api.EventStandby, Standby: &isStandby})
+	n.publisher.PublishStandby(isStandby)
 }
 
 // getActivity describes this process to another one with its key. It waits for no disk.

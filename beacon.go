@@ -3,45 +3,27 @@ package tuvara
 import (
 	"context"
 	"math/rand/v2"
-	"time"
 
 	"github.com/tuvara-chain/tuvara/api"
+	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/operator/views"
 	"github.com/tuvara-chain/tuvara/internal/protocol/beacon"
 	"github.com/tuvara-chain/tuvara/internal/protocol/gossip"
 	"github.com/tuvara-chain/tuvara/internal/service/beaconservice"
 	"github.com/tuvara-chain/tuvara/internal/service/routing"
+	"github.com/tuvara-chain/tuvara/internal/service/supervisor"
 	"github.com/tuvara-chain/tuvara/internal/system/store"
 )
-
-// startWaitTimeout bounds how long a stalled disk delays GetLatestRound.
-const startWaitTimeout = time.Second
 
 // GetLatestRound returns the active epoch's newest verified round.
 // It is [api.ErrUnavailable] if there is none, or if it is clock-paced and more than two periods old.
 func (n *Node) GetLatestRound(ctx context.Context) (api.Round, error) {
-	// A client that has seen a chain-paced epoch's first round must not get the predecessor's while the start is stored.
-	startContext, cancel := context.WithTimeout(ctx, startWaitTimeout)
-	defer cancel()
-	n.epochs.WaitForStarts(startContext)
-	round, err := callService(ctx, n, n.beacon.GetLatestRound)
-	if err != nil {
-		return api.Round{}, err
-	}
-	return views.ConvertRound(round), nil
+	return supervisor.Call(ctx, n.supervisor, n.beaconReader.GetLatestRound)
 }
 
 // GetBeaconInfo returns the parameters of an epoch's beacon. It is [api.ErrNotFound] without a success certificate.
 func (n *Node) GetBeaconInfo(epoch uint64) (api.BeaconInfo, error) {
-	schedule, err := readEpoch(n, epoch, n.beacon.GetSchedule)
-	if err != nil {
-		return api.BeaconInfo{}, err
-	}
-	certificate, err := n.GetCertificate(epoch)
-	if err != nil {
-		return api.BeaconInfo{}, err
-	}
-	return api.NewBeaconInfo(n.config.Network.ChainID, epoch, certificate.CeremonyID, certificate.GroupKey, schedule), nil
+	return supervisor.Read(n.supervisor, n.beaconReader.GetInfo, epoch)
 }
 
 // GetLatestBeaconRound returns the newest verified round of an epoch.
@@ -52,16 +34,30 @@ func (n *Node) GetLatestBeaconRound(ctx context.Context, epoch uint64) (api.Beac
 // GetBeaconRound returns one verified round, and waits for it if it is due. A later round is [api.ErrNotFound].
 // Round 0 is the newest.
 func (n *Node) GetBeaconRound(ctx context.Context, epoch, round uint64) (api.BeaconRound, error) {
-	found, err := callService(ctx, n, func(ctx context.Context) (beacon.Round, error) {
-		if round == 0 {
-			return n.beacon.GetNewestRound(ctx, epoch)
-		}
-		return n.beacon.GetRound(ctx, beacon.Key{Epoch: epoch, Round: round})
+	return supervisor.Call(ctx, n.supervisor, func(ctx context.Context) (api.BeaconRound, error) {
+		return n.beaconReader.GetRound(ctx, epoch, round)
 	})
-	if err != nil {
-		return api.BeaconRound{}, err
+}
+
+// ReleaseRound lets the node sign the rounds of a chain-paced epoch up to round, and returns its release mark. A lower
+// round changes nothing. A release stays in memory only, so the caller repeats it after [Open]. Round 0 is
+// [api.ErrInvalid], an unknown epoch is [api.ErrNotFound], and a cancelled or clock-paced one is [api.ErrConflict].
+func (n *Node) ReleaseRound(ctx context.Context, epoch, round uint64) (uint64, error) {
+	return supervisor.Call(ctx, n.supervisor, func(context.Context) (uint64, error) { return n.beacon.ReleaseRound(epoch, round) })
+}
+
+// ReleaseCeremonyRound is [Node.ReleaseRound], but [api.ErrConflict] unless the stored announcement has ceremonyID.
+// A release would start a mistaken epoch of that number, which has other random values.
+func (n *Node) ReleaseCeremonyRound(ctx context.Context, epoch, round uint64, ceremonyID chain.Hash) (uint64, error) {
+	if err := n.supervisor.Execute(ctx, func(context.Context) error { return n.epochs.CheckCeremonyID(epoch, ceremonyID) }); err != nil {
+		return 0, err
 	}
-	return api.BeaconRound{Round: found.Round, Randomness: found.Signature.Randomness(), Signature: found.Signature}, nil
+	return n.ReleaseRound(ctx, epoch, round)
+}
+
+// GetBeaconHealth returns an epoch's newest and due rounds, and also [api.ErrUnavailable] if they differ by more than one.
+func (n *Node) GetBeaconHealth(epoch uint64) (api.BeaconHealth, error) {
+	return supervisor.Read(n.supervisor, n.beaconReader.GetHealth, epoch)
 }
 
 func (n *Node) openBeacon() error {
@@ -76,13 +72,11 @@ func (n *Node) openBeacon() error {
 		Network:        routing.Network{Connections: &n.connections, Topic: gossip.TopicBeacon},
 		NewKeys:        beacon.NewBLSKeys,
 		OnEpochStarted: n.epochs.MarkStarted,
-		OnRound: func(round beacon.Round) {
-			converted := views.ConvertRound(round)
-			n.events.Publish(api.Event{Kind: api.EventRound, Round: &converted})
-		},
-		RunBackground: n.pacer.RunBackground,
-		Logger:        n.config.Logger,
+		OnRound:        n.publisher.PublishRound,
+		RunBackground:  n.pacer.RunBackground,
+		Logger:         n.config.Logger,
 	})
-	n.services = append(n.services, n.beacon.Run)
+	n.beaconReader = views.BeaconReader{ChainID: n.config.Network.ChainID, Epochs: n.epochs, Beacon: n.beacon}
+	n.supervisor.AddServices(n.beacon.Run)
 	return nil
 }

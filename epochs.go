@@ -11,11 +11,9 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/protocol/standby"
 	"github.com/tuvara-chain/tuvara/internal/service/ceremonyrunner"
 	"github.com/tuvara-chain/tuvara/internal/service/epochs"
+	"github.com/tuvara-chain/tuvara/internal/service/supervisor"
 	"github.com/tuvara-chain/tuvara/internal/system/transport"
 )
-
-// overdueRoundDelay exceeds the time in which peers supply a round that they hold or can sign.
-const overdueRoundDelay = 5 * time.Second
 
 // AnnounceEpoch stores a finalized announcement durably and returns its ceremony ID. It is idempotent, and does not undo
 // a cancellation. Different content for a known epoch is [api.ErrConflict], and so is any call on a network with a schedule.
@@ -23,7 +21,7 @@ func (n *Node) AnnounceEpoch(ctx context.Context, announcement *chain.Announceme
 	if announcement == nil {
 		return chain.Hash{}, api.Errorf(api.ErrInvalid, "announcement is nil")
 	}
-	return callService(ctx, n, func(context.Context) (chain.Hash, error) { return n.epochs.Announce(announcement) })
+	return supervisor.Call(ctx, n.supervisor, func(context.Context) (chain.Hash, error) { return n.epochs.Announce(announcement) })
 }
 
 // CancelEpoch cancels a stored announcement durably. The epoch signs nothing more, and if it was active, its predecessor
@@ -42,44 +40,20 @@ func (n *Node) PutCertificate(ctx context.Context, certificate *chain.Certificat
 	return n.callWrite(func() error { return n.epochs.PutCertificate(ctx, views.CopyCertificate(certificate)) })
 }
 
-// callWrite is callService for a write that detects the stop itself, and then reports whether it was stored.
+// callWrite runs a write that detects the stop itself, and then reports whether it was stored.
 func (n *Node) callWrite(write func() error) error {
-	_, err := callService(context.Background(), n, func(context.Context) (struct{}, error) { return struct{}{}, write() })
-	return err
-}
-
-// ReleaseRound lets the node sign the rounds of a chain-paced epoch up to round, and returns its release mark. A lower
-// round changes nothing. A release stays in memory only, so the caller repeats it after [Open]. Round 0 is
-// [api.ErrInvalid], an unknown epoch is [api.ErrNotFound], and a cancelled or clock-paced one is [api.ErrConflict].
-func (n *Node) ReleaseRound(ctx context.Context, epoch, round uint64) (uint64, error) {
-	return callService(ctx, n, func(context.Context) (uint64, error) { return n.beacon.ReleaseRound(epoch, round) })
-}
-
-// readEpoch calls read unless the node has stopped.
-func readEpoch[Result any](n *Node, epoch uint64, read func(uint64) (Result, error)) (Result, error) {
-	return callService(n.lifetime, n, func(context.Context) (Result, error) { return read(epoch) })
+	return n.supervisor.Execute(context.Background(), func(context.Context) error { return write() })
 }
 
 // GetEpoch returns the node's view of an epoch, or [api.ErrNotFound].
-func (n *Node) GetEpoch(epoch uint64) (api.Epoch, error) {
-	view, err := readEpoch(n, epoch, n.epochs.GetView)
-	if err != nil {
-		return api.Epoch{}, err
-	}
-	converted := views.ConvertEpoch(view)
-	n.monitor.AddMemberProblems(&converted, view.Announcement)
-	if view.IsChainPaced() {
-		converted.ReleasedRound = n.beacon.GetReleaseMark(epoch)
-	}
-	return converted, nil
-}
+func (n *Node) GetEpoch(epoch uint64) (api.Epoch, error) { return n.monitor.GetEpoch(epoch) }
 
 // ListEpochs returns up to limit epochs in descending order of epoch_start, then of number. The limit is from 1 to 1000.
 func (n *Node) ListEpochs(limit int) ([]api.EpochSummary, error) {
 	if limit < 1 || limit > api.MaxListedEpochs {
 		return nil, api.Errorf(api.ErrInvalid, "limit is %d, expected 1 to %d", limit, api.MaxListedEpochs)
 	}
-	records, err := callService(n.lifetime, n, func(context.Context) ([]epochs.Record, error) { return n.epochs.ListRecords(limit) })
+	records, err := supervisor.Read(n.supervisor, n.epochs.ListRecords, limit)
 	if err != nil {
 		return nil, err
 	}
@@ -88,7 +62,7 @@ func (n *Node) ListEpochs(limit int) ([]api.EpochSummary, error) {
 
 // GetAnnouncement returns the stored announcement of an epoch, with its defaults filled in.
 func (n *Node) GetAnnouncement(epoch uint64) (*chain.Announcement, error) {
-	announcement, err := readEpoch(n, epoch, n.epochs.GetAnnouncement)
+	announcement, err := supervisor.Read(n.supervisor, n.epochs.GetAnnouncement, epoch)
 	if err != nil {
 		return nil, err
 	}
@@ -97,7 +71,7 @@ func (n *Node) GetAnnouncement(epoch uint64) (*chain.Announcement, error) {
 
 // GetCertificate returns an epoch's success or failure certificate, or [api.ErrNotFound] while the node has none.
 func (n *Node) GetCertificate(epoch uint64) (*chain.Certificate, error) {
-	stored, err := readEpoch(n, epoch, n.epochs.GetCertificate)
+	stored, err := supervisor.Read(n.supervisor, n.epochs.GetCertificate, epoch)
 	if err != nil {
 		return nil, err
 	}
@@ -106,7 +80,7 @@ func (n *Node) GetCertificate(epoch uint64) (*chain.Certificate, error) {
 
 // GetEvidence returns the proofs of misbehaviour that the node holds for an epoch. It waits like [Node.GetTranscript].
 func (n *Node) GetEvidence(epoch uint64) ([]api.Evidence, error) {
-	return callService(n.lifetime, n, func(ctx context.Context) ([]api.Evidence, error) {
+	return supervisor.Call(context.Background(), n.supervisor, func(ctx context.Context) ([]api.Evidence, error) {
 		return n.epochs.ListEvidence(ctx, epoch)
 	})
 }
@@ -114,7 +88,7 @@ func (n *Node) GetEvidence(epoch uint64) ([]api.Evidence, error) {
 // GetTranscript returns every signed message that the node holds for an epoch, or [api.ErrPruned].
 // It waits until the node's own messages are synced.
 func (n *Node) GetTranscript(epoch uint64) ([]api.SignedMessage, error) {
-	return callService(n.lifetime, n, func(ctx context.Context) ([]api.SignedMessage, error) {
+	return supervisor.Call(context.Background(), n.supervisor, func(ctx context.Context) ([]api.SignedMessage, error) {
 		return n.epochs.ListTranscript(ctx, epoch)
 	})
 }
@@ -132,7 +106,7 @@ func (n *Node) Sign(epoch uint64, message []byte) (beacon.Partial, error) {
 // It is [api.ErrConflict] in standby, for a cancelled epoch, and unless the epoch's state is [api.StateSucceeded]. A call for
 // an ended epoch whose share this member lacks makes it obtain that share.
 func (n *Node) SignShares(epoch uint64, message []byte) ([]beacon.Partial, error) {
-	key, err := readEpoch(n, epoch, n.epochs.RequestSigningKey)
+	key, err := supervisor.Read(n.supervisor, n.epochs.RequestSigningKey, epoch)
 	// The status shows standby before gossip has reported it to the epochs.
 	if err == nil && n.gossip.Standby() {
 		err = epochs.ErrStandby
@@ -164,7 +138,7 @@ func (n *Node) openEpochs() (err error) {
 		RequestConnections: func(peers []chain.ValidatorID) { n.mesh.RequestConnections(peers) },
 		DeleteRounds:       func(epoch uint64) error { return n.beacon.DeleteRounds(epoch) },
 		SyncRounds:         func(ctx context.Context) error { return n.beacon.SyncRounds(ctx) },
-		HasOverdueRound:    n.hasOverdueRound,
+		HasOverdueRound:    func(epoch uint64) bool { return n.beacon.HasOverdueRound(epoch) },
 		OnMembers:          n.handleMemberChange,
 		OnPlanChange: func() {
 			n.gossip.NotifyEpochChange()
@@ -172,22 +146,17 @@ func (n *Node) openEpochs() (err error) {
 			n.attestations.NotifyEpochChange()
 			n.monitor.NotifyEpochChange()
 		},
-		OnEpochChange: n.handleEpochChange,
+		OnEpochChange: n.publisher.PublishEpoch,
 	})
 	if err == nil {
-		n.epochs.WatchFailure(n.stop)
-		n.services = append(n.services, n.epochs.Run)
-		n.closers = append(n.closers, func() error {
+		n.epochs.WatchFailure(n.supervisor.Fail)
+		n.supervisor.AddServices(n.epochs.Run)
+		n.supervisor.AddClosers(func() error {
 			n.epochs.Close()
 			return nil
 		})
 	}
 	return err
-}
-
-func (n *Node) hasOverdueRound(epoch uint64) bool {
-	status, err := n.beacon.GetEpochStatus(epoch)
-	return err == nil && status.MissingFor >= overdueRoundDelay
 }
 
 // admitMembers lets members connect that have left the registry.
@@ -201,12 +170,4 @@ func (n *Node) handleMemberChange(members epochs.MemberSets) {
 	n.mesh.SetFormerPeers(members.Former)
 	n.mesh.SetPeers(members.MeshPeers)
 	n.expectedMeshPeerCount.Store(int64(len(members.MeshPeers)))
-}
-
-func (n *Node) handleEpochChange(view epochs.View) {
-	epoch := views.ConvertEpoch(view)
-	summary := epoch.Summary()
-	n.summaries.Reset()
-	n.events.Publish(api.Event{Kind: api.EventEpoch, Epoch: &summary})
-	views.LogEpoch(n.config.Logger, epoch)
 }

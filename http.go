@@ -22,7 +22,7 @@ func (n *Node) bindHTTP() (err error) {
 			return fmt.Errorf("Config.APITokenFile (--api-token-file): %w", err)
 		}
 	}
-	n.closers = append(n.closers, n.apiEndpoint.Close, n.metricsEndpoint.Close)
+	n.supervisor.AddClosers(n.apiEndpoint.Close, n.metricsEndpoint.Close)
 	if err := n.apiEndpoint.Bind(n.config.APIAddress); err != nil {
 		return fmt.Errorf("Config.APIAddress (--api) %q: %w", n.config.APIAddress, err)
 	}
@@ -47,7 +47,7 @@ func (n *Node) addHTTPServices() (err error) {
 		Token:        n.apiToken,
 		AllowedHosts: append([]string{n.config.APIAddress}, n.config.APIAllowedHosts...),
 	}
-	n.services = append(n.services, n.apiEndpoint.NewService(apiserver.NewHandler(config), n.config.Logger),
+	n.supervisor.AddServices(n.apiEndpoint.NewService(apiserver.NewHandler(config), n.config.Logger),
 		n.metricsEndpoint.NewService(apiserver.NewMonitoringHandler(config), n.config.Logger))
 	return nil
 }

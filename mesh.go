@@ -53,8 +53,8 @@ func (n *Node) openTransport() (err error) {
 	if err != nil {
 		return fmt.Errorf("Config.ListenAddress (--listen) %q: %w", n.config.ListenAddress, err)
 	}
-	n.closers = append(n.closers, n.transport.Close)
-	n.services = append(n.services, n.deferUntilResumed(n.transport.Run))
+	n.supervisor.AddClosers(n.transport.Close)
+	n.supervisor.AddServices(n.deferUntilResumed(n.transport.Run))
 	return nil
 }
 
@@ -75,7 +75,7 @@ func (n *Node) openMesh() error {
 		Logger:           n.config.Logger,
 	})
 	n.connections.Mesh = n.mesh
-	n.services = append(n.services, n.deferUntilResumed(n.mesh.Run), ceremonyEvents.Run)
+	n.supervisor.AddServices(n.deferUntilResumed(n.mesh.Run), ceremonyEvents.Run)
 	return nil
 }
 

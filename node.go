@@ -1,14 +1,9 @@
 package tuvara
 
 import (
-	"cmp"
 	"context"
-	"errors"
-	"slices"
-	"sync"
+	"crypto/ed25519"
 	"sync/atomic"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
@@ -25,6 +20,7 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/service/meshservice"
 	"github.com/tuvara-chain/tuvara/internal/service/registry"
 	"github.com/tuvara-chain/tuvara/internal/service/routing"
+	"github.com/tuvara-chain/tuvara/internal/service/supervisor"
 	"github.com/tuvara-chain/tuvara/internal/system/clock"
 	"github.com/tuvara-chain/tuvara/internal/system/keyfile"
 	"github.com/tuvara-chain/tuvara/internal/system/logqueue"
@@ -32,8 +28,6 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/system/store"
 	"github.com/tuvara-chain/tuvara/internal/system/transport"
 )
-
-var errStopped = api.Errorf(api.ErrUnavailable, "the node has stopped")
 
 // Node is one validator's node. Its methods are safe for concurrent use.
 type Node struct {
@@ -43,6 +37,7 @@ type Node struct {
 	clock         clock.Clock
 	advertisement gossip.Advertisement
 
+	supervisor   *supervisor.Supervisor
 	store        *store.Store
 	pacer        *pacer.Pacer
 	transport    *transport.Transport
@@ -57,77 +52,28 @@ type Node struct {
 	members      *health.MemberMonitor
 	monitor      *monitor.Monitor
 	summaries    views.SummaryCache
+	publisher    views.Publisher
+	beaconReader views.BeaconReader
 
 	apiEndpoint, metricsEndpoint apiserver.Endpoint
 	apiToken                     string
 
 	expectedMeshPeerCount atomic.Int64
-
-	// services run concurrently in Run. closers run in reverse order in Close.
-	services []func(context.Context) error
-	closers  []func() error
-
-	// lifetime ends with errStopped on request, or with the first error that stops the node.
-	lifetime context.Context
-	stop     context.CancelCauseFunc
-	started  atomic.Bool
-	// runMutex is held while services run, so that Close waits for them.
-	runMutex sync.Mutex
 }
 
 // Run runs the node until ctx ends or Close is called, and then returns nil.
 // It returns an error if the node stops itself, as it does when a write fails. A Node runs only once.
 func (n *Node) Run(ctx context.Context) error {
-	wasStarted := n.started.Swap(true)
-	if wasStarted {
-		return errors.New("the node has already been run: open a new one")
-	}
-	n.runMutex.Lock()
-	defer n.runMutex.Unlock()
 	defer n.logQueue.Flush()
-	defer context.AfterFunc(ctx, func() { n.stop(errStopped) })()
-	var err error
-	if n.lifetime.Err() == nil {
-		err = n.runServices()
-	}
-	if cause := context.Cause(n.lifetime); !errors.Is(cause, errStopped) {
-		return cause
-	}
-	return err
-}
-
-// runServices returns the first error of a service, also of one that fails while it stops.
-func (n *Node) runServices() error {
-	n.config.Logger.Info("node started", "id", n.ID(), "chain_id", n.config.Network.ChainID, "version", Version(),
-		"listen", n.ListenAddress(), "api", n.APIAddress(), "metrics_listen", n.MetricsAddress())
-	var group errgroup.Group
-	for _, runService := range n.services {
-		group.Go(func() error {
-			err := runService(n.lifetime)
-			n.stop(cmp.Or(err, errStopped))
-			return err
-		})
-	}
-	err := group.Wait()
-	n.events.Close()
-	n.config.Logger.Info("node stopped")
-	return err
+	return n.supervisor.Run(ctx)
 }
 
 // Close stops the node, waits for Run to finish and closes the sockets and the data directory.
 // It may be called more than once, and without Run.
 func (n *Node) Close() error {
-	n.stop(errStopped)
-	n.runMutex.Lock()
-	defer n.runMutex.Unlock()
-	n.events.Close()
-	var err error
-	for _, closePart := range slices.Backward(n.closers) {
-		err = errors.Join(err, closePart())
-	}
-	n.closers = nil
-	n.logQueue.Flush()
-	return err
+	defer n.logQueue.Flush()
+	defer n.events.Close()
+	return n.supervisor.Close()
 }
 
 // ID returns the validator's identity.
@@ -136,27 +82,19 @@ func (n *Node) ID() chain.ValidatorID { return n.key.ID() }
 // ListenAddress returns the bound address for peer connections, with the port that the system chose for port 0.
 func (n *Node) ListenAddress() string { return n.transport.Address() }
 
-func (n *Node) checkRunning() error {
-	switch {
-	case n.lifetime.Err() != nil:
-		return errStopped
-	case !n.started.Load():
-		return api.Errorf(api.ErrUnavailable, "the node has not started")
-	}
-	return nil
+// SignStatement signs [chain.StatementSigningBytes] of message with the identity key. A chain node can so act for its
+// registered validator without a key of its own.
+func (n *Node) SignStatement(message []byte) api.StatementReply {
+	signature := ed25519.Sign(n.key.Identity(), chain.StatementSigningBytes(n.config.Network.ChainID, message))
+	return api.StatementReply{ID: n.ID(), Signature: chain.Signature(signature)}
 }
 
-// callService runs call with a context that also ends when the node stops, so that no caller waits for a stopped service.
-func callService[Result any](ctx context.Context, n *Node, call func(context.Context) (Result, error)) (result Result, err error) {
-	if n.lifetime.Err() != nil {
-		return result, errStopped
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	defer context.AfterFunc(n.lifetime, cancel)()
-	result, err = call(ctx)
-	if n.lifetime.Err() != nil && (errors.Is(err, context.Canceled) || errors.Is(err, gossipservice.ErrStopped) || errors.Is(err, store.ErrClosed)) {
-		err = errStopped
-	}
-	return result, err
+func (n *Node) logStart() {
+	n.config.Logger.Info("node started", "id", n.ID(), "chain_id", n.config.Network.ChainID, "version", Version(),
+		"listen", n.ListenAddress(), "api", n.APIAddress(), "metrics_listen", n.MetricsAddress())
+}
+
+func (n *Node) handleStop() {
+	n.events.Close()
+	n.config.Logger.Info("node stopped")
 }

@@ -6,6 +6,9 @@ import (
 	"log/slog"
 
 	"github.com/tuvara-chain/tuvara/internal/operator/monitor"
+	"github.com/tuvara-chain/tuvara/internal/operator/views"
+	"github.com/tuvara-chain/tuvara/internal/service/gossipservice"
+	"github.com/tuvara-chain/tuvara/internal/service/supervisor"
 	"github.com/tuvara-chain/tuvara/internal/system/clock"
 	"github.com/tuvara-chain/tuvara/internal/system/keyfile"
 	"github.com/tuvara-chain/tuvara/internal/system/logqueue"
@@ -35,7 +38,10 @@ func OpenContext(ctx context.Context, config Config) (*Node, error) {
 	if config.WallClock != nil {
 		n.clock = clock.ReplaceWall(n.clock, config.WallClock)
 	}
-	n.lifetime, n.stop = context.WithCancelCause(context.Background())
+	n.supervisor = supervisor.New(supervisor.Config{
+		OnStart: n.logStart, OnStop: n.handleStop, StopErrors: []error{gossipservice.ErrStopped, store.ErrClosed},
+	})
+	n.publisher = views.Publisher{Events: &n.events, Summaries: &n.summaries, Logger: config.Logger}
 	for _, step := range n.listStartSteps() {
 		if err := step.Run(ctx, config.Logger, func() { _ = n.Close() }); err != nil {
 			return nil, err
@@ -75,7 +81,7 @@ func (n *Node) loadKey() (err error) {
 func (n *Node) openPacer() (err error) {
 	n.pacer, err = pacer.New(pacer.Config{Burn: n.config.Burn, Workers: n.config.Workers, CPULimit: n.config.CPULimit, Logger: n.config.Logger})
 	if err == nil {
-		n.closers = append(n.closers, n.pacer.Close)
+		n.supervisor.AddClosers(n.pacer.Close)
 	}
 	return err
 }
@@ -83,7 +89,7 @@ func (n *Node) openPacer() (err error) {
 func (n *Node) openStore(ctx context.Context) (err error) {
 	n.store, err = store.Open(ctx, n.config.Logger, n.config.DataDirectory, n.ID(), n.config.Network.ChainID)
 	if err == nil {
-		n.closers = append(n.closers, n.store.Close)
+		n.supervisor.AddClosers(n.store.Close)
 		n.config.DataDirectory = n.store.GetDirectory()
 	}
 	return err

@@ -6,6 +6,7 @@ import (
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/internal/operator/monitor"
 	"github.com/tuvara-chain/tuvara/internal/operator/profiles"
+	"github.com/tuvara-chain/tuvara/internal/service/supervisor"
 )
 
 // Subscribe returns a channel of the later state changes of the given kinds, by default all except [api.EventAddress]
@@ -29,16 +30,7 @@ func (n *Node) GetHealth() api.Health { return n.monitor.GetHealth() }
 // RunChecks diagnoses the node's readiness, key file, disk space, clock, reachability and CPU capacity, and adds one
 // check per other health condition. It asks a few peers to probe the advertised addresses, which can take several seconds.
 func (n *Node) RunChecks(ctx context.Context) ([]api.Check, error) {
-	return callService(ctx, n, n.monitor.RunChecks)
-}
-
-// GetBeaconHealth returns an epoch's newest and due rounds, and also [api.ErrUnavailable] if they differ by more than one.
-func (n *Node) GetBeaconHealth(epoch uint64) (api.BeaconHealth, error) {
-	beacon, err := readEpoch(n, epoch, n.beacon.GetEpochStatus)
-	if err == nil && beacon.NewestRound < max(beacon.DueRound, 1)-1 {
-		err = api.Errorf(api.ErrUnavailable, "the newest round of epoch %d is %d, expected %d", epoch, beacon.NewestRound, beacon.DueRound)
-	}
-	return api.BeaconHealth{Current: beacon.NewestRound, Expected: beacon.DueRound}, err
+	return supervisor.Call(ctx, n.supervisor, n.monitor.RunChecks)
 }
 
 // ListProfiles returns the names that [Node.GetProfile] accepts.
@@ -51,12 +43,12 @@ func (n *Node) GetProfile(ctx context.Context, request api.ProfileRequest) ([]by
 }
 
 func (n *Node) openMonitor() error {
-	n.services = append(n.services, n.monitor.Run)
+	n.supervisor.AddServices(n.monitor.Run)
 	return n.monitor.Open(monitor.Config{
 		Self: n.key.Validator(), Network: n.config.Network, Version: Version(), KeyFile: n.config.KeyFile, DataDirectory: n.config.DataDirectory,
 		ConfiguredAddresses: n.advertisement.Addresses, NoInbound: n.config.NoInbound, Clock: n.clock, Logger: n.config.Logger,
 		Store: n.store, Pacer: n.pacer, Transport: n.transport, Registry: n.registry, Gossip: n.gossip, Mesh: n.mesh,
 		Epochs: n.epochs, Beacon: n.beacon, Attestations: n.attestations, Members: n.members,
-		CheckRunning: n.checkRunning, GetEpoch: n.GetEpoch, CountExpectedPeers: func() int { return int(n.expectedMeshPeerCount.Load()) },
+		Supervisor: n.supervisor, CountExpectedPeers: func() int { return int(n.expectedMeshPeerCount.Load()) },
 	})
 }

@@ -1,7 +1,6 @@
 package tuvara
 
 import (
-	"context"
 	"errors"
 
 	"github.com/tuvara-chain/tuvara/api"
@@ -30,9 +29,9 @@ func (n *Node) changeRegistry(apply func() error) error {
 	if n.config.Network.Schedule != nil {
 		return api.Errorf(api.ErrConflict, "the network file has a schedule, which fixes the registry")
 	}
-	_, err := callService(n.lifetime, n, func(context.Context) (struct{}, error) { return struct{}{}, apply() })
+	err := n.callWrite(apply)
 	if err != nil && !errors.Is(err, api.ErrInvalid) && !errors.Is(err, api.ErrConflict) {
-		n.stop(err)
+		n.supervisor.Fail(err)
 	}
 	return err
 }
@@ -47,10 +46,7 @@ func (n *Node) openRegistry() (err error) {
 		Store:      n.store,
 		Genesis:    n.config.Network.Validators,
 		OnAdmitted: func(admitted []chain.ValidatorID) { n.gossip.SetValidators(admitted) },
-		OnHeight: func(height uint64) {
-			n.config.Logger.Info("registry replaced", "height", height)
-			n.events.Publish(api.Event{Kind: api.EventRegistry, RegistryHeight: &height})
-		},
+		OnHeight:   n.publisher.PublishRegistryHeight,
 	})
 	return err
 }

@@ -23,6 +23,7 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/service/gossipservice"
 	"github.com/tuvara-chain/tuvara/internal/service/meshservice"
 	"github.com/tuvara-chain/tuvara/internal/service/registry"
+	"github.com/tuvara-chain/tuvara/internal/service/supervisor"
 	"github.com/tuvara-chain/tuvara/internal/system/clock"
 	"github.com/tuvara-chain/tuvara/internal/system/pacer"
 	"github.com/tuvara-chain/tuvara/internal/system/store"
@@ -43,6 +44,7 @@ type Config struct {
 	Clock               clock.Clock
 	Logger              *slog.Logger
 
+	Supervisor   *supervisor.Supervisor
 	Store        *store.Store
 	Pacer        *pacer.Pacer
 	Transport    *transport.Transport
@@ -54,10 +56,6 @@ type Config struct {
 	Attestations *attestationservice.Service
 	Members      *health.MemberMonitor
 
-	// CheckRunning returns the reason why the services do not run, or nil.
-	CheckRunning func() error
-	// GetEpoch returns a view with the members' problems. It may wait for the disk.
-	GetEpoch           func(epoch uint64) (api.Epoch, error)
 	CountExpectedPeers func() int
 }
 

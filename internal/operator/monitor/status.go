@@ -12,7 +12,7 @@ import (
 
 // CheckReady returns nil if peers' connections should reach this process, and [api.ErrUnavailable] with the reason if not.
 func (m *Monitor) CheckReady() error {
-	if err := m.CheckRunning(); err != nil {
+	if err := m.Supervisor.CheckRunning(); err != nil {
 		return err
 	}
 	if reason := health.FindUnreadyReason(m.collectReadinessFacts()); reason != "" {

@@ -51,8 +51,8 @@ func copyList[Item comparable](items []Item) []Item {
 	return append([]Item{}, items...)
 }
 
-// LogEpoch records a change of an epoch's state or phase.
-func LogEpoch(logger *slog.Logger, epoch api.Epoch) {
+// logEpoch records a change of an epoch's state or phase.
+func logEpoch(logger *slog.Logger, epoch api.Epoch) {
 	logger = logger.With("epoch", epoch.Epoch, "state", epoch.State, "phase", epoch.Phase)
 	switch {
 	case epoch.Cancelled:

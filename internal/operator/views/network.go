@@ -7,7 +7,6 @@ import (
 
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/internal/protocol/addresstable"
-	"github.com/tuvara-chain/tuvara/internal/protocol/beacon"
 	"github.com/tuvara-chain/tuvara/internal/system/transport"
 )
 
@@ -44,10 +43,11 @@ func ConvertRecord(record addresstable.Record) api.AddressRecord {
 	return api.AddressRecord{ID: record.Validator, Version: record.Version, Addresses: slices.Clone(record.Addresses)}
 }
 
-// ConvertRound adds the randomness.
-func ConvertRound(round beacon.Round) api.Round {
-	return api.Round{
-		Epoch: round.Epoch, Round: round.Round, Time: round.DueAt.UTC(),
-		Randomness: round.Signature.Randomness(), Signature: round.Signature,
+// ConvertRecords is ConvertRecord for each entry.
+func ConvertRecords(entries []*addresstable.Entry) []api.AddressRecord {
+	converted := make([]api.AddressRecord, len(entries))
+	for index, entry := range entries {
+		converted[index] = ConvertRecord(entry.Record)
 	}
+	return converted
 }

@@ -33,8 +33,7 @@ func (c *SummaryCache) ListSummaries(records []epochs.Record, now time.Time, rea
 	return summaries, nil
 }
 
-// Reset discards all summaries.
-func (c *SummaryCache) Reset() {
+func (c *SummaryCache) reset() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.byKey = nil

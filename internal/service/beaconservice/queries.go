@@ -25,6 +25,8 @@ const (
 	syncWaitTimeout = 2 * time.Second
 	// pollInterval is how often a waiting request repeats a fetch that the machine did not start.
 	pollInterval = time.Second
+	// overdueRoundDelay exceeds the time in which peers supply a round that they hold or can sign.
+	overdueRoundDelay = 5 * time.Second
 )
 
 type (
@@ -97,6 +99,12 @@ func (s *Service) GetEpochStatus(epoch uint64) (Status, error) {
 		return Status{}, api.Errorf(api.ErrUnavailable, "epoch %d has left retention by this node's clock, so only its stored rounds are served", epoch)
 	}
 	return Status{}, api.Errorf(api.ErrPruned, "the beacon rounds of epoch %d are pruned", epoch)
+}
+
+// HasOverdueRound reports whether a due round of an epoch has failed to arrive.
+func (s *Service) HasOverdueRound(epoch uint64) bool {
+	status, err := s.GetEpochStatus(epoch)
+	return err == nil && status.MissingFor >= overdueRoundDelay
 }
 
 func (s *Service) findStatus(epoch uint64) (Status, bool) {

@@ -102,6 +102,15 @@ func (m *Manager) GetAnnouncement(number uint64) (*chain.Announcement, error) {
 	return m.catalog.readAnnouncement(number)
 }
 
+// CheckCeremonyID is api.ErrConflict unless the epoch's stored announcement has ceremonyID.
+func (m *Manager) CheckCeremonyID(number uint64, ceremonyID chain.Hash) error {
+	record, err := m.GetRecord(number)
+	if err == nil && record.CeremonyID != ceremonyID {
+		return api.Errorf(api.ErrConflict, "ceremony_id is %s, but epoch %d is announced with %s", ceremonyID, number, record.CeremonyID)
+	}
+	return err
+}
+
 // GetCertificate returns the epoch's certificate, which the caller must not modify.
 func (m *Manager) GetCertificate(number uint64) (certificate *chain.Certificate, err error) {
 	if found, isFound := m.findEpoch(number); isFound {

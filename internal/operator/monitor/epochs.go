@@ -4,10 +4,26 @@ import (
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/operator/health"
+	"github.com/tuvara-chain/tuvara/internal/operator/views"
+	"github.com/tuvara-chain/tuvara/internal/service/supervisor"
 )
 
-// AddMemberProblems corrects which members of view are connected, and sets their problems until the ceremony's result.
-func (m *Monitor) AddMemberProblems(view *api.Epoch, announcement *chain.Announcement) {
+// GetEpoch returns an epoch's view with its members' problems and its release mark. It may wait for the disk.
+func (m *Monitor) GetEpoch(epoch uint64) (api.Epoch, error) {
+	view, err := supervisor.Read(m.Supervisor, m.Epochs.GetView, epoch)
+	if err != nil {
+		return api.Epoch{}, err
+	}
+	converted := views.ConvertEpoch(view)
+	m.addMemberProblems(&converted, view.Announcement)
+	if view.IsChainPaced() {
+		converted.ReleasedRound = m.Beacon.GetReleaseMark(epoch)
+	}
+	return converted, nil
+}
+
+// addMemberProblems corrects which members of view are connected, and sets their problems until the ceremony's result.
+func (m *Monitor) addMemberProblems(view *api.Epoch, announcement *chain.Announcement) {
 	if view.ShareIndex == 0 {
 		return
 	}
