@@ -71,6 +71,7 @@ linters:
             - github.com/tuvara-chain/tuvara/chain
             - github.com/tuvara-chain/tuvara/beacon
             - github.com/tuvara-chain/tuvara/dkg
+            - github.com/tuvara-chain/tuvara/internal/dkg/sessions
             - github.com/tuvara-chain/tuvara/verifier
             - github.com/tuvara-chain/tuvara/internal/strictjson
             - github.com/tuvara-chain/tuvara/internal/wire

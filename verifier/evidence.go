@@ -8,6 +8,7 @@ import (
 
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/dkg"
+	"github.com/tuvara-chain/tuvara/internal/dkg/sessions"
 )
 
 // Violation names what evidence proves, as the "kind" of GET /v1/epochs/{epoch}/evidence does.
@@ -44,7 +45,7 @@ func VerifyEvidence(chainID string, announcement *chain.Announcement, data []byt
 		return Verdict{}, err
 	}
 	ceremonyID := announcement.CeremonyID(chainID)
-	session, err := newSession(ceremonyID, announcement)
+	session, err := sessions.New(announcement, ceremonyID)
 	if err != nil {
 		return Verdict{}, err
 	}
@@ -65,19 +66,6 @@ func VerifyEvidence(chainID string, announcement *chain.Announcement, data []byt
 	default:
 		return Verdict{}, fmt.Errorf("%s of %s and %s of %s prove no violation", first.Kind, first.Author, second.Kind, second.Author)
 	}
-}
-
-func newSession(ceremonyID chain.Hash, announcement *chain.Announcement) (*dkg.Session, error) {
-	keys := make([][48]byte, len(announcement.Members))
-	members := make([]dkg.Member, len(announcement.Members))
-	for index, member := range announcement.Members {
-		keys[index] = member.EncryptionKey
-		members[index] = dkg.Member{EncryptionKey: member.EncryptionKey, Weight: announcement.Weight(index + 1)}
-	}
-	if announcement.ProtocolVersion < chain.ProtocolVersion3 {
-		return dkg.NewSession(ceremonyID, announcement.Threshold, keys)
-	}
-	return dkg.NewWeightedSession(ceremonyID, announcement.Threshold, members)
 }
 
 // authenticateMessage returns the hash of a member's message in which the signature covers every non-zero field.

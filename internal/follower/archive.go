@@ -12,6 +12,7 @@ import (
 	"github.com/tuvara-chain/tuvara/beacon"
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/system/roundfile"
+	"github.com/tuvara-chain/tuvara/internal/system/wakeup"
 	"github.com/tuvara-chain/tuvara/lightclient"
 )
 
@@ -32,7 +33,7 @@ type archive struct {
 	// fail stops the follower after a failed write.
 	fail func(error)
 	// gapSignal reports that a round has arrived before an earlier one.
-	gapSignal chan struct{}
+	gapSignal wakeup.Signal
 
 	// writeMutex orders all changes and their events. Readers never take it, so they never wait for a sync.
 	writeMutex sync.Mutex
@@ -55,7 +56,7 @@ func openArchive(config Config, publish func(api.Event), fail func(error)) (*arc
 	a := &archive{
 		directory: directory, verifier: lightclient.NewVerifier(key), retainEpochs: config.RetainEpochs, trustedEpoch: key.Epoch,
 		publish: publish, fail: fail,
-		gapSignal: make(chan struct{}, 1), unsynced: map[roundKey]beacon.Signature{},
+		gapSignal: wakeup.NewSignal(), unsynced: map[roundKey]beacon.Signature{},
 		epochs: []*epochState{{number: key.Epoch, groupKey: key.GroupKey, ceremonyID: key.CeremonyID}},
 	}
 	// A handover fails here if one before it is damaged. Both are then fetched and appended again.
@@ -310,7 +311,7 @@ func (a *archive) writeRounds(number uint64, records []roundfile.Record) error {
 		a.publish(api.Event{Kind: api.EventRound, Round: &round})
 	}
 	if hasGap {
-		sendSignal(a.gapSignal)
+		a.gapSignal.Send()
 	}
 	return nil
 }

@@ -149,11 +149,3 @@ func sleep(ctx context.Context, delay time.Duration, wake <-chan struct{}) bool 
 	}
 	return ctx.Err() == nil
 }
-
-// sendSignal never blocks: signals coalesce in the one-element buffer of wake.
-func sendSignal(wake chan<- struct{}) {
-	select {
-	case wake <- struct{}{}:
-	default:
-	}
-}

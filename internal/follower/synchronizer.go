@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tuvara-chain/tuvara/api"
+	"github.com/tuvara-chain/tuvara/internal/system/wakeup"
 	"github.com/tuvara-chain/tuvara/lightclient"
 )
 
@@ -30,13 +31,13 @@ var errDiverged = errors.New("the upstream's latest round is not in the highest 
 type synchronizer struct {
 	archive                *archive
 	upstream               *upstream
-	pollSignal, scanSignal chan struct{}
+	pollSignal, scanSignal wakeup.Signal
 	// divergedAt is when the current divergence began, or zero.
 	divergedAt time.Time
 }
 
 func newSynchronizer(archive *archive, source *upstream) *synchronizer {
-	return &synchronizer{archive: archive, upstream: source, pollSignal: make(chan struct{}, 1), scanSignal: make(chan struct{}, 1)}
+	return &synchronizer{archive: archive, upstream: source, pollSignal: wakeup.NewSignal(), scanSignal: wakeup.NewSignal()}
 }
 
 func (s *synchronizer) run(ctx context.Context) {
@@ -72,7 +73,7 @@ func (s *synchronizer) runPolls(ctx context.Context) {
 		s.upstream.recordSuccess()
 		if active := s.archive.getActiveEpoch(); scannedEpoch == nil || scannedEpoch.number != active.number {
 			scannedEpoch = active
-			sendSignal(s.scanSignal)
+			s.scanSignal.Send()
 		}
 	}
 }
@@ -84,7 +85,7 @@ func (s *synchronizer) readEvents(ctx context.Context) error {
 	}
 	defer stream.Close()
 	// The stream has no replay, so a poll covers the time before it.
-	sendSignal(s.pollSignal)
+	s.pollSignal.Send()
 	for {
 		event, err := stream.Next()
 		switch {
@@ -96,12 +97,12 @@ func (s *synchronizer) readEvents(ctx context.Context) error {
 		case event.Handover != nil:
 			err = s.archive.addHandover(*event.Handover)
 			// The epoch's first round comes before its handover, and was dropped.
-			sendSignal(s.pollSignal)
+			s.pollSignal.Send()
 		default:
 			err = fmt.Errorf("event of kind %.80q has no round, message or handover", event.Kind)
 		}
 		if errors.Is(err, lightclient.ErrUntrustedEpoch) {
-			sendSignal(s.pollSignal)
+			s.pollSignal.Send()
 		} else if err != nil {
 			return err
 		}

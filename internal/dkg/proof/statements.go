@@ -45,8 +45,3 @@ func NewEqualityStatement(domain string, context []byte, encryptionKey, base, im
 		Images:  []bls.G1Affine{encryptionKey, image},
 	}
 }
-
-// NewTicketStatement is the statement of a ticket of protocol version 2, for tests that forge one.
-func NewTicketStatement(context []byte, encryptionKey, base, output bls.G1Affine) Statement {
-	return NewEqualityStatement("tuvara/dkg/ticket-proof/v1", context, encryptionKey, base, output)
-}

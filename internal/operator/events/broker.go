@@ -11,6 +11,7 @@ import (
 	"sync"
 
 	"github.com/tuvara-chain/tuvara/api"
+	"github.com/tuvara-chain/tuvara/internal/system/wakeup"
 )
 
 const (
@@ -85,7 +86,7 @@ func (b *Broker) Subscribe(ctx context.Context, kinds []api.EventKind) (<-chan a
 func (b *Broker) OpenStream(kinds []api.EventKind) (*Stream, error) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	added := &Stream{broker: b, ready: make(chan struct{}, 1)}
+	added := &Stream{broker: b, ready: wakeup.NewSignal()}
 	if err := b.addSubscriber(added, kinds); err != nil {
 		return nil, err
 	}

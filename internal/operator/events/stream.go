@@ -6,13 +6,14 @@ import (
 	"sync"
 
 	"github.com/tuvara-chain/tuvara/api"
+	"github.com/tuvara-chain/tuvara/internal/system/wakeup"
 )
 
 // Stream is a subscription to events in the format of server-sent events. All streams share one encoding of an event, and a
 // queue takes memory only for what it holds, so thousands of streams are cheap.
 type Stream struct {
 	broker *Broker
-	ready  chan struct{}
+	ready  wakeup.Signal
 
 	mutex    sync.Mutex
 	frames   [][]byte
@@ -43,7 +44,7 @@ func (s *Stream) enqueue(_ api.Event, getFrame func() []byte) bool {
 		return false
 	}
 	s.frames = append(s.frames, frame)
-	s.sendSignal()
+	s.ready.Send()
 	return true
 }
 
@@ -52,14 +53,7 @@ func (s *Stream) Wake() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if !s.isClosed {
-		s.sendSignal()
-	}
-}
-
-func (s *Stream) sendSignal() {
-	select {
-	case s.ready <- struct{}{}:
-	default:
+		s.ready.Send()
 	}
 }
 

@@ -28,6 +28,7 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/system/pacer"
 	"github.com/tuvara-chain/tuvara/internal/system/store"
 	"github.com/tuvara-chain/tuvara/internal/system/transport"
+	"github.com/tuvara-chain/tuvara/internal/system/wakeup"
 )
 
 // secondProcessRetention exceeds the time between two probes of a process in standby.
@@ -65,7 +66,7 @@ type Monitor struct {
 	exchange      *health.Exchange
 	prober        *health.Prober
 	recentViews   views.RecentViews
-	epochChanges  chan struct{}
+	epochChanges  wakeup.Signal
 	secondProcess atomic.Pointer[secondProcess]
 	// disk is refreshed in the background, because a hung file system must not block a reader.
 	disk      atomic.Pointer[health.Disk]
@@ -85,7 +86,7 @@ type secondProcess struct {
 }
 
 // New must precede the services, whose callbacks can run as soon as they exist.
-func New() *Monitor { return &Monitor{epochChanges: make(chan struct{}, 1)} }
+func New() *Monitor { return &Monitor{epochChanges: wakeup.NewSignal()} }
 
 // Open registers the gossip topic of the health reports, and examines the host. The services must not run yet.
 func (m *Monitor) Open(config Config) error {
@@ -138,10 +139,7 @@ func (m *Monitor) examineHost() error {
 
 // NotifyEpochChange makes the node update its reports. It does not block.
 func (m *Monitor) NotifyEpochChange() {
-	select {
-	case m.epochChanges <- struct{}{}:
-	default:
-	}
+	m.epochChanges.Send()
 }
 
 // Run evaluates the health at each tick and change of the epochs, and probes the addresses, until ctx ends.

@@ -10,6 +10,7 @@ import (
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/dkg"
 	"github.com/tuvara-chain/tuvara/internal/committee"
+	"github.com/tuvara-chain/tuvara/internal/dkg/sessions"
 	"github.com/tuvara-chain/tuvara/internal/protocol/agreement"
 )
 
@@ -61,22 +62,8 @@ func newParameters(config Config) (*parameters, error) {
 	hasFewLongBurns := !p.acceptsParts && p.dealers.primaryCount < minBurnsPerWorker*max(1, config.JobLimit)
 	p.awaitsReports = hasFewLongBurns || announcement.ProtocolVersion < chain.ProtocolVersion3
 	var err error
-	p.session, err = NewSession(announcement, p.id)
+	p.session, err = sessions.New(announcement, p.id)
 	return p, err
-}
-
-// NewSession returns the cryptographic parameters of a normalized announcement's ceremony.
-func NewSession(announcement *chain.Announcement, ceremonyID chain.Hash) (*dkg.Session, error) {
-	encryptionKeys := make([][48]byte, len(announcement.Members))
-	members := make([]dkg.Member, len(announcement.Members))
-	for index, member := range announcement.Members {
-		encryptionKeys[index] = member.EncryptionKey
-		members[index] = dkg.Member{EncryptionKey: member.EncryptionKey, Weight: announcement.Weight(index + 1)}
-	}
-	if announcement.ProtocolVersion < chain.ProtocolVersion3 {
-		return dkg.NewSession(ceremonyID, announcement.Threshold, encryptionKeys)
-	}
-	return dkg.NewWeightedSession(ceremonyID, announcement.Threshold, members)
 }
 
 // countFewestMembers returns the size of the smallest set of members that reaches weight.

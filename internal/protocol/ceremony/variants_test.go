@@ -31,7 +31,7 @@ func (f *fixture) signVariant(author int, nonce uint64) *Message {
 	context := proof.EncodeContext(f.id, author, int(StageReports), 1)
 	base, err := bls.HashToG1(context, []byte("TUVARA-TICKET-V01-with-BLS12381G1_XMD:SHA-256_SSWU_RO_"))
 	require.NoError(f.t, err)
-	statement := proof.NewTicketStatement(context, witness.MultiplyToPublic(curve.Generator), base, witness.MultiplyToPublic(base))
+	statement := proof.NewEqualityStatement("tuvara/dkg/ticket-proof/v1", context, witness.MultiplyToPublic(curve.Generator), base, witness.MultiplyToPublic(base))
 	scalar := secret.NewScalar(nonce)
 	digest := sha256.Sum256(slices.Concat([]byte(statement.Domain+"\x00"), context, encodePoints(
 		curve.Generator, statement.Images[0], base, statement.Images[1], scalar.MultiplyToPublic(curve.Generator), scalar.MultiplyToPublic(base))))

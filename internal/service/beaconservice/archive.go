@@ -10,6 +10,7 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/protocol/beacon"
 	"github.com/tuvara-chain/tuvara/internal/system/roundfile"
 	"github.com/tuvara-chain/tuvara/internal/system/store"
+	"github.com/tuvara-chain/tuvara/internal/system/wakeup"
 	"github.com/tuvara-chain/tuvara/internal/timing"
 )
 
@@ -24,8 +25,8 @@ type Store interface {
 // archive holds verified group signatures: in memory until they are synced, and then on disk.
 type archive struct {
 	store Store
-	// syncSignal asks Service.Run for a sync. Signals coalesce in its one-element buffer.
-	syncSignal chan struct{}
+	// syncSignal asks Service.Run for a sync.
+	syncSignal wakeup.Signal
 
 	// The caller of syncRounds or discardUnsynced holds writeMutex until it has reported the result. It guards writeError.
 	writeMutex sync.Mutex
@@ -36,7 +37,7 @@ type archive struct {
 }
 
 func newArchive(rounds Store) *archive {
-	return &archive{store: rounds, syncSignal: make(chan struct{}, 1), unsynced: map[beacon.Key]beacon.Signature{}}
+	return &archive{store: rounds, syncSignal: wakeup.NewSignal(), unsynced: map[beacon.Key]beacon.Signature{}}
 }
 
 // putRound makes round readable, and asks for its sync.
@@ -44,14 +45,7 @@ func (a *archive) putRound(round beacon.Round) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.unsynced[round.Key] = round.Signature
-	a.requestSync()
-}
-
-func (a *archive) requestSync() {
-	select {
-	case a.syncSignal <- struct{}{}:
-	default:
-	}
+	a.syncSignal.Send()
 }
 
 // syncRounds writes all unsynced rounds, with one write per epoch, and returns their keys. After a failed write, every call returns that error.
@@ -67,7 +61,7 @@ func (a *archive) syncRounds() ([]beacon.Key, error) {
 	for epoch, records := range recordsByEpoch {
 		if err := a.store.Write(epoch, records...); err != nil {
 			a.writeError = fmt.Errorf("store %d beacon rounds of epoch %d: %w", len(records), epoch, err)
-			a.requestSync()
+			a.syncSignal.Send()
 			return nil, a.writeError
 		}
 	}

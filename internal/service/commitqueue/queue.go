@@ -11,6 +11,7 @@ import (
 
 	"github.com/tuvara-chain/tuvara/internal/system/clock"
 	"github.com/tuvara-chain/tuvara/internal/system/store"
+	"github.com/tuvara-chain/tuvara/internal/system/wakeup"
 	"github.com/tuvara-chain/tuvara/internal/timing"
 )
 
@@ -33,7 +34,7 @@ const (
 type Queue struct {
 	clock      clock.Clock
 	write      func(...store.Record) error
-	workSignal chan struct{}
+	workSignal wakeup.Signal
 	// latency is the result of GetLatency, in nanoseconds.
 	latency atomic.Int64
 	// writeError belongs to the running flush.
@@ -56,8 +57,8 @@ type Queue struct {
 
 // New returns a Queue that commits with write, which must return only when the records are synced.
 func New(source clock.Clock, write func(...store.Record) error) *Queue {
-	q := &Queue{clock: source, write: write, workSignal: make(chan struct{}, 1), taken: make(chan struct{})}
-	q.lazyTimer = clock.NewWakeTimer(source, q.sendWakeup)
+	q := &Queue{clock: source, write: write, workSignal: wakeup.NewSignal(), taken: make(chan struct{})}
+	q.lazyTimer = clock.NewWakeTimer(source, q.workSignal.Send)
 	return q
 }
 
@@ -72,7 +73,7 @@ func (q *Queue) Submit(records []store.Record, mustSync bool, effect func()) {
 		q.effects = append(q.effects, effect)
 	}
 	if mustSync || effect != nil {
-		q.sendWakeup()
+		q.workSignal.Send()
 	}
 }
 
@@ -237,11 +238,3 @@ func waitForClose(ctx context.Context, channel <-chan struct{}) error {
 
 // GetLatency returns the duration of the last commit, but at most twice its previous result plus maxLatencyIncrease.
 func (q *Queue) GetLatency() time.Duration { return time.Duration(q.latency.Load()) }
-
-// sendWakeup never blocks: wakeups coalesce in the channel's one-element buffer.
-func (q *Queue) sendWakeup() {
-	select {
-	case q.workSignal <- struct{}{}:
-	default:
-	}
-}

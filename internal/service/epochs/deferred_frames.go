@@ -6,6 +6,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/system/wakeup"
 	"github.com/tuvara-chain/tuvara/internal/wire"
 )
 
@@ -18,7 +19,7 @@ const (
 
 // deferredFrames holds the ceremony frames that wait for the disk: for their ceremony to load, or for the commit queue.
 type deferredFrames struct {
-	added signal
+	added wakeup.Signal
 
 	mutex      sync.Mutex
 	frames     []deferredFrame
@@ -32,7 +33,7 @@ type deferredFrame struct {
 }
 
 func newDeferredFrames() *deferredFrames {
-	return &deferredFrames{added: newSignal(), byteCounts: map[chain.ValidatorID]int{}}
+	return &deferredFrames{added: wakeup.NewSignal(), byteCounts: map[chain.ValidatorID]int{}}
 }
 
 // addFrame drops a frame that exceeds its sender's limit.
@@ -43,7 +44,7 @@ func (d *deferredFrames) addFrame(peer chain.ValidatorID, frame *wire.CeremonyFr
 	if d.byteCounts[peer]+size <= maxDeferredBytes {
 		d.byteCounts[peer] += size
 		d.frames = append(d.frames, deferredFrame{peer, frame, size})
-		d.added.send()
+		d.added.Send()
 	}
 }
 

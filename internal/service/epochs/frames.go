@@ -56,7 +56,7 @@ func (m *Manager) routeDeferredFrames() {
 		if next, hasFrame := m.deferred.takeFrame(); hasFrame {
 			m.deliverFrame(next)
 		} else {
-			m.deferred.added.wait(m.lifetime)
+			m.deferred.added.Wait(m.lifetime)
 		}
 	}
 }

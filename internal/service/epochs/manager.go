@@ -19,6 +19,7 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/service/ceremonyrunner"
 	"github.com/tuvara-chain/tuvara/internal/service/commitqueue"
 	"github.com/tuvara-chain/tuvara/internal/system/clock"
+	"github.com/tuvara-chain/tuvara/internal/system/wakeup"
 	"github.com/tuvara-chain/tuvara/internal/timing"
 )
 
@@ -137,10 +138,10 @@ func (m *Manager) Run(ctx context.Context) error {
 	m.runtime.MarkRunning()
 	m.handleEvent(m.machine.HandleRun)
 	m.watchResumption()
-	ticks := newSignal()
-	timer := m.config.Ceremonies.Clock.AfterFunc(0, ticks.send)
+	ticks := wakeup.NewSignal()
+	timer := m.config.Ceremonies.Clock.AfterFunc(0, ticks.Send)
 	defer timer.Stop()
-	for ticks.wait(m.lifetime) {
+	for ticks.Wait(m.lifetime) {
 		readings := m.collectReadings()
 		m.handleEvent(func(now timing.Instant) lifecycle.Output { return m.machine.HandleReadings(now, readings) })
 		timer.Reset(lifecycle.PollInterval)

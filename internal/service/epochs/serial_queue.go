@@ -3,50 +3,31 @@ package epochs
 import (
 	"context"
 	"sync"
+
+	"github.com/tuvara-chain/tuvara/internal/system/wakeup"
 )
-
-// signal wakes a goroutine. Wakeups coalesce in its one-element buffer.
-type signal chan struct{}
-
-func newSignal() signal { return make(signal, 1) }
-
-func (s signal) send() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
-}
-
-// wait returns false once ctx has ended.
-func (s signal) wait(ctx context.Context) bool {
-	select {
-	case <-ctx.Done():
-	case <-s:
-	}
-	return ctx.Err() == nil
-}
 
 // serialQueue runs functions in order. They never wait for the disk or the network, so the queue stays short.
 type serialQueue struct {
-	added signal
+	added wakeup.Signal
 
 	mutex     sync.Mutex
 	functions []func()
 }
 
-func newSerialQueue() *serialQueue { return &serialQueue{added: newSignal()} }
+func newSerialQueue() *serialQueue { return &serialQueue{added: wakeup.NewSignal()} }
 
 // add never blocks.
 func (q *serialQueue) add(function func()) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.functions = append(q.functions, function)
-	q.added.send()
+	q.added.Send()
 }
 
 // run returns when ctx ends.
 func (q *serialQueue) run(ctx context.Context) {
-	for q.added.wait(ctx) {
+	for q.added.Wait(ctx) {
 		q.mutex.Lock()
 		functions := q.functions
 		q.functions = nil

@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/system/wakeup"
 )
 
 const (
@@ -19,8 +20,7 @@ const (
 // waits neither behind a dealing on its connection, nor in Go's run queue behind a thousand readers that each check one.
 // The events of one peer keep their order, and the peers take turns.
 type EventQueue struct {
-	// added has a buffer of one.
-	added chan struct{}
+	added wakeup.Signal
 
 	mutex sync.Mutex
 	// turns lists each value of peers that is not running.
@@ -45,7 +45,7 @@ type queuedEvent struct {
 
 // NewEventQueue returns a queue whose events wait until Run.
 func NewEventQueue() *EventQueue {
-	return &EventQueue{added: make(chan struct{}, 1), peers: map[chain.ValidatorID]*peerEvents{}}
+	return &EventQueue{added: wakeup.NewSignal(), peers: map[chain.ValidatorID]*peerEvents{}}
 }
 
 // AddEvent returns when the peer is within its limit. run must not wait for the disk or the network.
@@ -64,10 +64,7 @@ func (q *EventQueue) AddEvent(peer chain.ValidatorID, size int, run func()) {
 	event := queuedEvent{run, max(size, minEventSize)}
 	queued.events = append(queued.events, event)
 	queued.byteCount += event.size
-	select {
-	case q.added <- struct{}{}:
-	default:
-	}
+	q.added.Send()
 	for queued.byteCount > maxQueuedBytes && !q.isStopped {
 		queued.drained.Wait()
 	}

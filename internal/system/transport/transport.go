@@ -30,6 +30,7 @@ import (
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/system/budget"
 	"github.com/tuvara-chain/tuvara/internal/system/clock"
+	"github.com/tuvara-chain/tuvara/internal/system/wakeup"
 	"github.com/tuvara-chain/tuvara/internal/wire"
 )
 
@@ -170,7 +171,7 @@ func Listen(config Config) (*Transport, error) {
 	t.readClock()
 	t.ctx, t.cancel = context.WithCancelCause(context.Background())
 	for priority := range priorityCount {
-		t.writers[priority].wakeups = make(chan struct{}, 1)
+		t.writers[priority].wakeups = wakeup.NewSignal()
 		t.startTask(func() { t.runSharedWriter(priority) })
 	}
 	return t, nil

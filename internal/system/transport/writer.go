@@ -6,16 +6,17 @@ import (
 	"crypto/tls"
 	"sync"
 	"time"
+
+	"github.com/tuvara-chain/tuvara/internal/system/wakeup"
 )
 
 // sharedWriter writes the frames of one priority for all connections, and never waits for a socket. A connection gets a
 // goroutine of its own only while its socket is full. So a broadcast adds one goroutine to the run queue instead of
 // one per peer, and control frames do not wait for the encryption of other connections' bulk frames.
 type sharedWriter struct {
-	mutex sync.Mutex
-	ready []*Conn
-	// wakeups has a capacity of 1.
-	wakeups chan struct{}
+	mutex   sync.Mutex
+	ready   []*Conn
+	wakeups wakeup.Signal
 }
 
 func (w *sharedWriter) addConnection(conn *Conn) {
@@ -25,10 +26,7 @@ func (w *sharedWriter) addConnection(conn *Conn) {
 	if len(w.ready) > 1 {
 		return
 	}
-	select {
-	case w.wakeups <- struct{}{}:
-	default:
-	}
+	w.wakeups.Send()
 }
 
 func (t *Transport) runSharedWriter(priority Priority) {

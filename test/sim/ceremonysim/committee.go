@@ -7,6 +7,7 @@ import (
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/dkg"
 	"github.com/tuvara-chain/tuvara/internal/dkg/dkgtest"
+	"github.com/tuvara-chain/tuvara/internal/dkg/sessions"
 	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
 	"github.com/tuvara-chain/tuvara/internal/system/keyfile"
 	"github.com/tuvara-chain/tuvara/test/sim"
@@ -110,7 +111,7 @@ func (c *committee) getMemberID(member int) chain.ValidatorID {
 }
 
 func (c *committee) newSession(ceremonyID chain.Hash) *dkg.Session {
-	return mustSucceed(ceremony.NewSession(c.announcement, ceremonyID))
+	return mustSucceed(sessions.New(c.announcement, ceremonyID))
 }
 
 // memo caches a pure function across concurrent runs.

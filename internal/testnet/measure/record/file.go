@@ -10,6 +10,8 @@ import (
 	"path/filepath"
 	"sync"
 	"time"
+
+	"github.com/tuvara-chain/tuvara/internal/system/diskio"
 )
 
 const (
@@ -42,16 +44,8 @@ func Create(directory string, at time.Duration, header *Header) (*Writer, error)
 		return nil, err
 	}
 	w := &Writer{pending: []Entry{{At: at, Header: header}}, stop: make(chan struct{}), stopped: make(chan error, 1)}
-	go func() { w.stopped <- errors.Join(syncDirectory(directory), w.writeUntilStopped(file), file.Close()) }()
+	go func() { w.stopped <- errors.Join(diskio.SyncPath(directory), w.writeUntilStopped(file), file.Close()) }()
 	return w, nil
-}
-
-func syncDirectory(path string) error {
-	directory, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
 }
 
 // Add queues entry.
