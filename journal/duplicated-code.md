@@ -74,3 +74,64 @@ Considered and not done:
 A `go/types` script looked for predicates, conditions and `if` initializers that write through a receiver or a parameter, directly
 or in a callee. Apart from error checks, what remains brings a cache or a token bucket up to date: the beacon service's epochs, the
 curve's addition chains, the session's checks and `budget.Table.GetDelay`. The script does not follow interfaces or function values.
+
+## Third pass: what 72,467 lines consist of
+
+The count of product code grew from 45,815 lines at 32be1b4 to 72,467 at 2c0d2847. It is the second pass's command without its last two exclusions.
+The guess was that generated code and the measuring tools explain much of that. It was wrong: the count contains neither.
+
+| Part | 32be1b4 | 2c0d2847 |
+|---|---|---|
+| State machines | 18,624 | 26,180 |
+| Services | 7,114 | 7,455 |
+| Transport, storage and pacer | 6,973 | 10,609 |
+| Cryptography and verifier | 1,755 | 5,323 |
+| HTTP server, health and metrics | 3,321 | 4,824 |
+| Root package, commands, `api`, `chain` and the rest | 7,163 | 8,821 |
+| **The daemon** | **44,950** | **63,212** |
+| Follower, `lightclient`, `chainstate`, `sidecar` | | 4,689 |
+| Cosmos SDK module and its example | | 2,462 |
+| Packages that only tests import | 865 | 2,104 |
+| **Counted** | **45,815** | **72,467** |
+| Not counted: generated Go, for the wire; for Cosmos | 3,337 | 4,003; 11,059 |
+| Not counted: devnet and testnet; measured runs | 8,316; 223 | 9,340; 3,389 |
+| Not counted: assembly; TypeScript and Solidity | | 430; 825 |
+
+So the daemon itself grew by 18,262 lines. Among the state machines, `dissemination`, `lifecycle` and `attestation` are new, with 1,800 to 1,900 lines each,
+and `ceremony` gained about 1,550. `beacon`, `gossip` and `standby` shrank.
+
+**Duplicates.** The whole tree has about 670 pairs of six similar lines. The 200 largest are nearly all generated code, tests, imports and declarations. Without
+those, the product and the testnet have 56 pairs of five lines, of which three are equal to the letter. A comparison of whole functions by their tokens found 28 similar
+pairs in different files, the longest of 14 lines.
+
+| Removed in 99dd61cd, 34 lines in all | Now |
+|---|---|
+| Eight non-blocking sends that coalesce wakeups. The second pass had kept five. | `wakeup.Signal`. `api` keeps a ninth, because it must not import `internal/system`. |
+| The ceremony and the verifier each derived an announcement's `dkg.Session`. A difference would have made honest evidence invalid. | `sessions.New` |
+| A second `diskio.SyncPath` in the measured runs | |
+| `proof.NewTicketStatement`, which one test called | Inlined there |
+
+| Kept | Why |
+|---|---|
+| `readFileMetadata` and `verifyReferences` in `store` | Both are the same three calls, but only the second prefetches between them. |
+| The connection events and `runJob` of the beacon's and the attestations' services | Five lines each, on different machines and outputs |
+| Formulas in `internal/testnet/reference` | The checkers must import nothing of the product. |
+| Migrations, and the push to peers without `DealingStatus` | Every release's data must open, and 32be1b4 must hand over with this version. |
+
+**Dead code.** `deadcode` 0.53.0 and 0.54.0 stop with type errors in Go 1.27.3's standard library, so reachability is unchecked. The linter's `unused` reports nothing, and
+a count of references over all five modules found no internal function without a caller; it cannot judge methods that are called through an interface. Outside the testnet, only tests use `committee.NewEqual`,
+`ceremony.ComputeDelayBound`, which states G12's bound, `gossip.MaxLinkCount` and `dissemination`'s `HasWantedHashes`.
+
+**Input files.** Of 69 variants of an announcement, a certificate and a list of stakes, as people save or type them, 42 gave the original's result and 27 an error. None was misread.
+
+**The root package** went from 1,203 to 1,043 lines in f850c076. Running and stopping the services moved to `supervisor`, and the reads of the beacon and the
+events to `views`. That adds 144 lines in all, for the new types and their comments. What remains is `Config`, the documented methods of `Node`, and the wiring.
+
+**The three traces** of `docs/architecture.md` were compared with the code:
+
+| Finding | Change |
+|---|---|
+| After an announcement, the monitor called the root package for the epoch's view, which called the monitor for the members' problems. | The monitor builds the view. |
+| A release with a ceremony ID fetched the announcement and hashed it in the root package, once per block. | `epochs` compares the stored ID. |
+| The page said that the connection's goroutine runs the ceremony, and that an announcement's call returns before its effects. | Both were outdated, and are corrected. |
+| A chain-paced epoch's first round goes from `beaconservice` to `epochs`, which calls back to wait for its sync. | Kept and documented. Both are in one layer, it happens once per epoch, and the wait keeps a start from being stored without its round. |
