@@ -1,5 +1,7 @@
 package main
 
+import "slices"
+
 const (
 	runnerDirectory      = "internal/service/ceremonyrunner/"
 	ceremonyDirectory    = "internal/protocol/ceremony/"
@@ -12,7 +14,9 @@ const (
 	detectorFile         = standbyDirectory + "detector.go"
 )
 
-var bugs = []bug{
+var bugs = slices.Concat(ruleBugs, formatBugs)
+
+var ruleBugs = []bug{
 	{"runtime/sends_before_sync", runnerDirectory + "effects.go", "envelope.IsImmediate || config.Queue.IsSynced()", "true", "ceremonyrunner.TestOwnMessageLeavesOnlyAfterSync"},
 	{"runtime/ignores_must_sync", runnerDirectory + "effects.go", "output.Records, output.MustSync", "output.Records, false", "ceremonyrunner.TestOwnMessageLeavesOnlyAfterSync"},
 	{"runtime/reports_before_sync", runnerDirectory + "effects.go", "r.submitted = result", "r.submitted = result; r.durable.Store(result)", "ceremonyrunner.TestOutcomeIsVisibleOnlyAfterSync"},
