@@ -3,6 +3,7 @@
 package upgrade_test
 
 import (
+	"archive/zip"
 	"bytes"
 	"compress/gzip"
 	"context"
@@ -75,17 +76,29 @@ func runWithFixture(t *testing.T, source string, test func(fixtureNode)) {
 			node := network.Nodes[0]
 			file, err := chain.LoadNetwork(filepath.Join(source, fixtureNetwork))
 			require.NoError(t, err)
-			reader, err := gzip.NewReader(bytes.NewReader(readFile(t, source, fixtureDatabase)))
-			require.NoError(t, err)
-			database, err := io.ReadAll(reader)
-			require.NoError(t, errors.Join(err, os.MkdirAll(network.Launcher.DataPath(node), 0o700),
-				os.WriteFile(filepath.Join(network.Launcher.DataPath(node), store.FileName), database, 0o600),
+			unpackData(t, source, network.Launcher.DataPath(node))
+			require.NoError(t, errors.Join(
 				os.WriteFile(network.Manifest.KeyPath(node), readFile(t, source, fixtureKey), 0o600),
 				manifest.WriteJSON(network.Manifest.NetworkPath(), file)))
 			test(fixtureNode{network, t, node, file, api.NewClient(node.APIAddress, network.Manifest.Token), source})
 			return nil
 		})
 	})
+}
+
+// unpackData fills dataDirectory from a fixture's archive, or from its database if that was the release's only file.
+func unpackData(t *testing.T, source, dataDirectory string) {
+	require.NoError(t, os.MkdirAll(dataDirectory, 0o700))
+	archive, err := zip.OpenReader(filepath.Join(source, fixtureArchive))
+	if !errors.Is(err, os.ErrNotExist) {
+		require.NoError(t, err)
+		require.NoError(t, errors.Join(os.CopyFS(dataDirectory, archive), archive.Close()))
+		return
+	}
+	reader, err := gzip.NewReader(bytes.NewReader(readFile(t, source, fixtureDatabase)))
+	require.NoError(t, err)
+	database, err := io.ReadAll(reader)
+	require.NoError(t, errors.Join(err, os.WriteFile(filepath.Join(dataDirectory, store.FileName), database, 0o600)))
 }
 
 func (f fixtureNode) waitUntil(check func() error) {
