@@ -60,7 +60,7 @@ var formatBugs = []bug{
 	{"format/failure_needs_no_majority", "chain/certificate.go", "announcement.Majority()", "announcement.FaultLimit() + 1", verifierVectors},
 	{"format/ties_rotate_differently", "chain/weights.go", "BigEndian.Uint64(ceremonyID[:])", "LittleEndian.Uint64(ceremonyID[:])", ceremonyVectors},
 	{"format/lower_member_limit", "chain/limits.go", "MaxWeightedCommitteeSize = 2000", "MaxWeightedCommitteeSize = 1999", "chain.TestLargestAnnouncement"},
-	{"format/lower_weight_limit", "chain/limits.go", "MaxTotalWeight = 4096", "MaxTotalWeight = 4095", "chain.TestLargestAnnouncement"},
+	{"format/lower_weight_limit", "chain/limits.go", "MaxTotalWeight = 4096", "MaxTotalWeight = 4095", seatVectors},
 	{"format/seat_counter_is_little_endian", "chain/seats.go", "BigEndian.AppendUint64(nil, s.counter)", "LittleEndian.AppendUint64(nil, s.counter)", seatVectors},
 	{"format/seat_sample_is_shifted", "chain/seats.go", "sample.Add(sample, big.NewInt(1))", "sample", seatVectors},
 	{"format/dealing_has_version_1_tags", "dkg/session.go", "domains: format.getDomains()", "domains: unweightedFormat.getDomains()", dealingVectors},

@@ -163,7 +163,7 @@ func (f *fixture) describeView(view uint32) viewVector {
 }
 
 func TestVersion3RulesMatchFrozenVectors(t *testing.T) {
-	f := newWeightedFixture(t, chain.DealersThreshold, slices.Repeat([]int{1, 2, 1, 5}, 5)...)
+	f := newWeightedFixture(t, chain.DealersThreshold, slices.Repeat([]int{1, 2, 5}, 7)...)
 	dealing := f.signRealDealing(2)
 	frame := f.buildBatchFrame(f.cutDealing(dealing, 4, FormPart), f.cutDealing(dealing, 4, FormRemainder),
 		f.signAs(3, Message{Kind: KindPrevote, Stage: StageReports, View: 5, Subject: dealing.Hash}))
