@@ -32,10 +32,12 @@ type planSetup struct {
 	faulty, honest []int
 }
 
-func (s *simulation) applyPlan(applied plan, order faultyOrder) {
+// applyPlan returns the number of faulty members.
+func (s *simulation) applyPlan(applied plan, order faultyOrder) int {
 	setup := &planSetup{simulation: s, plan: applied, faultyOrder: order}
 	setup.selectFaultyMembers()
 	setup.installFaults()
+	return len(setup.faulty)
 }
 
 func (s *planSetup) installFaults() {

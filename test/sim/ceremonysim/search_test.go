@@ -28,7 +28,7 @@ var (
 	workersFlag = flag.Int("sim.workers", 0, "workers per member, as at 150 members; 0 runs 1 and 16")
 	faultyFlag  = flag.String("sim.faulty", string(randomFaulty), "the faulty members of TestPlan in version 3: random, heaviest or lightest")
 	weightsFlag = flag.Uint("sim.weights", uint(skewedWeights), "weights of version 3 in TestPlan: 0 equal, 1 mild, 2 skewed, 3 three heavy members")
-	dealersFlag = flag.String("sim.dealers", "", "dealers of version 3; by default TestSearch draws them, and the other tests use all")
+	dealersFlag = flag.String("sim.dealers", "", "dealers of version 3; by default TestSearch draws them, the worst plans have both, and the other tests use all")
 	stakesFlag  = flag.String("sim.stakes", "", "file of stakes from which version 3 draws 512 seats, in place of -sim.size and -sim.weights")
 	burnFlag    = flag.Duration("sim.burn", 0, "burn of TestPlan, TestSearch and TestCrashSweep; 0 is the default")
 	trialsFlag  = flag.Int("sim.trials", 64, "number of plans that TestSearch tries for each protocol version and worker count")

@@ -73,6 +73,7 @@ type measurement struct {
 type trialResult struct {
 	trial
 	measurement
+	faultyCount int
 }
 
 // getDelay returns the excess beyond the waits of the two windows.
@@ -115,7 +116,7 @@ func runTrial(t trial) trialResult {
 			weightProfile: t.weightProfile, dealers: t.dealers, seats: t.seats,
 		}
 		s := newTimedSimulation(seed, spec, timing, counters)
-		s.applyPlan(t.plan, t.faultyOrder)
+		result.faultyCount = s.applyPlan(t.plan, t.faultyOrder)
 		result.measurement = s.measureRun()
 		if s.hasLottery() {
 			s.checkDelayBound(result.measurement, t.plan.getDuration("slow_link"))

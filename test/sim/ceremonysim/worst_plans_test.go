@@ -3,6 +3,8 @@
 package ceremonysim
 
 import (
+	"cmp"
+	"path"
 	"testing"
 	"time"
 
@@ -51,28 +53,55 @@ var worstPlans = []struct {
 		prevote/1.conflict=f+1 prevote/1.delay=15s proposal/1.conflict=all_but_f`},
 }
 
-// maxPlanDelays bounds the delay apart from f burns, for the positions of worstPlans at the default size.
-var maxPlanDelays = map[uint32]time.Duration{chain.ProtocolVersion: time.Minute, chain.ProtocolVersion2: 10 * time.Second}
+// maxPlanDelays bounds the delay apart from the burns of the faulty members' dealings, for the positions of worstPlans at the
+// default size. That of version 3 is the target of docs/performance/ceremony.md.
+var maxPlanDelays = map[uint32]time.Duration{
+	chain.ProtocolVersion: time.Minute, chain.ProtocolVersion2: 10 * time.Second, chain.ProtocolVersion3: 15 * time.Second,
+}
 
+// G12 allows one burn for each faulty member, whose dealing can arrive when the workers have long been idle.
 // With -sim.large -sim.seeds=0-99 -v the test prints the figures of docs/performance/ceremony.md.
 func TestWorstPlansStayWithinLimits(t *testing.T) {
-	runSettings(t, []int{1, 16}, func(t *testing.T, base trial) {
+	runVersions(t, selectProtocolVersions(1, 2, 3), []int{1, 16}, func(t *testing.T, base trial) {
+		runWorstPlans(t, base, func(result trialResult) time.Duration {
+			faultBurnTime := time.Duration(result.faultyCount) * cmp.Or(result.burn, defaultTiming.burn) / time.Duration(result.scaleWorkerCount())
+			return maxPlanDelays[result.protocolVersion] + faultBurnTime
+		})
+	})
+}
+
+// This is the setting of the target, which allows nothing for burns: those of 512 seats outlast the dealing window.
+func TestWorstPlansStayWithinTargetWithLongBurns(t *testing.T) {
+	runVersions(t, []uint32{chain.ProtocolVersion3}, []int{4}, func(t *testing.T, base trial) {
+		base.burn = 8500 * time.Millisecond
+		runWorstPlans(t, base, func(trialResult) time.Duration { return maxPlanDelays[chain.ProtocolVersion3] })
+	})
+}
+
+// runWorstPlans uses both kinds of dealers in version 3, unless -sim.dealers selects one.
+func runWorstPlans(t *testing.T, base trial, computeLimit func(trialResult) time.Duration) {
+	dealerKinds := []chain.Dealers{base.dealers}
+	if base.protocolVersion >= chain.ProtocolVersion3 && *dealersFlag == "" {
+		dealerKinds = append(dealerKinds, chain.DealersThreshold)
+	}
+	for _, dealers := range dealerKinds {
 		for _, worst := range worstPlans {
-			t.Run(worst.name, func(t *testing.T) {
-				base.plan = mustSucceed(parsePlan(worst.text + " " + worst.positions))
+			t.Run(path.Join(worst.name, string(dealers)), func(t *testing.T) {
+				planned := base
+				planned.dealers = dealers
+				planned.plan = mustSucceed(parsePlan(worst.text + " " + worst.positions))
 				if *largeFlag {
-					base.plan = mustSucceed(parsePlan(worst.text))
-					base.memberCount = fullSize
+					planned.plan = mustSucceed(parsePlan(worst.text))
+					planned.memberCount = fullSize
 				}
-				for _, result := range runPlanSeeds(t, base, sim.SeedRange{First: worst.seed, Count: 4}) {
-					faultBurnTime := time.Duration((result.memberCount-1)/3) * defaultTiming.burn / time.Duration(result.scaleWorkerCount())
-					if limit := maxPlanDelays[result.protocolVersion] + faultBurnTime; !*largeFlag && result.getDelay() > limit {
+				for _, result := range runPlanSeeds(t, planned, sim.SeedRange{First: worst.seed, Count: 4}) {
+					if limit := computeLimit(result); !*largeFlag && result.getDelay() > limit {
 						t.Errorf("expected a delay of at most %v: %v", limit, result)
 					}
 				}
 			})
 		}
-	})
+	}
 }
 
 // A member without a link to one honest member needs a malicious reply for its quorum. Only a large committee has enough
