@@ -168,7 +168,7 @@ var ruleBugs = []bug{
 	{"clocks/inbound_peers_always_count", "internal/system/transport/peer_clock.go", "len(selected) >= minSelectedClockCount", "false", "transport.TestInboundGossipPeersDoNotOutvote"},
 
 	{"health/silent_member_is_not_checked", "internal/operator/health/members.go", ":= checkTicks", ":= 2 * checkTicks", "health.TestSilentMembersShowInTimeForAConditionWithinAMinute"},
-	{"health/checks_are_unlimited", "internal/operator/health/members.go", "== 0 && m.tick-state.reportTick", "== 0 && checkTicks", "health.TestChecksCauseBoundedTraffic"},
+	{"health/checks_are_unlimited", "internal/operator/health/members.go", "== 0 && m.tick-state.frameTick", "== 0 && checkTicks", "health.TestChecksCauseBoundedTraffic"},
 	{"health/peer_without_report_is_faulty", "internal/operator/health/members.go", "report == nil || len(report.Epochs)", "len(report.GetEpochs())", "health.TestPeerWithoutReportsHasNoProblemWhileConnected"},
 
 	{"standby/standby_ends_at_restart", detectorFile, "case config.History.isActive() && !d.isContested():", "case true:", "gossipsim.TestSpareWinsEveryFailoverOrder"},
