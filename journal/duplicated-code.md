@@ -119,8 +119,8 @@ pairs in different files, the longest of 14 lines.
 | Migrations, and the push to peers without `DealingStatus` | Every release's data must open, and 32be1b4 must hand over with this version. |
 
 **Dead code.** `deadcode` 0.53.0 and 0.54.0 stop with type errors in Go 1.27.3's standard library, so reachability is unchecked. The linter's `unused` reports nothing, and
-a count of references over all five modules found no internal function without a caller; it cannot judge methods that are called through an interface. Outside the testnet, only tests use `committee.NewEqual`,
-`ceremony.ComputeDelayBound`, which states G12's bound, `gossip.MaxLinkCount` and `dissemination`'s `HasWantedHashes`.
+a count of references over all five modules found no internal function without a caller; it cannot judge methods that are called through an interface. Outside the testnet, only tests used `committee.NewEqual`,
+`ceremony.ComputeDelayBound`, which states G12's bound, `gossip.MaxLinkCount` and `dissemination`'s `HasWantedHashes`. The first three stay.
 
 **Input files.** Of 69 variants of an announcement, a certificate and a list of stakes, as people save or type them, 42 gave the original's result and 27 an error. None was misread.
 
