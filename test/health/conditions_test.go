@@ -52,6 +52,7 @@ func TestConditionAppearsAndClears(t *testing.T) {
 		"late-share":            {run: delayShare},
 		"hung-sync":             {run: delaySyncs, needsNamespaces: true},
 		"hung-announcement":     {run: delayAnnouncementSync, needsNamespaces: true},
+		"hung-round-sync":       {run: delayRoundSync, needsNamespaces: true},
 		"small-disk":            {run: shrinkDisk, needsNamespaces: true},
 		"large-packet-loss":     {run: announceOverLossyPath, needsNamespaces: true},
 		"stalled-links":         {run: joinOverLossyPath, needsNamespaces: true, extraNodeCount: 20},
@@ -341,10 +342,10 @@ func delayShare(n *network) {
 	n.restartNode(n.subject)
 }
 
-// startSyncDelay attaches strace, for which the user namespace gives the capability.
-func startSyncDelay(n *network) (stop func()) {
-	tracer := exec.CommandContext(n.t.Context(), "strace", "-qq", "-f", "-o", os.DevNull, "-e", "trace=fdatasync",
-		"-e", "inject=fdatasync:delay_enter=400s", "-p", strconv.Itoa(n.Launcher.GetProcessID(n.subject)))
+// startSyncDelay attaches strace, for which the user namespace gives the capability. filterArguments can select the files.
+func startSyncDelay(n *network, filterArguments ...string) (stop func()) {
+	tracer := exec.CommandContext(n.t.Context(), "strace", append(filterArguments, "-qq", "-f", "-o", os.DevNull, "-e", "trace=fdatasync",
+		"-e", "inject=fdatasync:delay_enter=400s", "-p", strconv.Itoa(n.Launcher.GetProcessID(n.subject)))...)
 	tracer.Stderr = n.t.Output()
 	require.NoError(n.t, tracer.Start())
 	return func() {
@@ -390,6 +391,18 @@ func delaySyncs(n *network) {
 	expectUnready(n)
 	stop()
 	require.NoError(n.t, <-announced)
+}
+
+// delayRoundSync hangs only the round file. The subject must still report its health, and finish a ceremony.
+func delayRoundSync(n *network) {
+	n.startBeacon(n.Nodes, n.Nodes)
+	n.waitForRound(n.subject, 1)
+	stop := startSyncDelay(n, "--trace-path", filepath.Join(n.Launcher.DataPath(n.subject), store.RoundDirectoryName, "1.rounds"))
+	n.expectConditions(api.ConditionDiskStalled)
+	n.announceEpoch(newAnnouncement(2, n.Nodes, 0, time.Hour), n.Nodes...)
+	n.waitForState(n.subject, 2, api.StateSucceeded)
+	n.expectConditions(api.ConditionDiskStalled)
+	stop()
 }
 
 func shrinkDisk(n *network) {
