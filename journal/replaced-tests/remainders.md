@@ -7,3 +7,6 @@
 | `dissemination.TestDeferredRemaindersWaitForTheVotesButNotForEver` | Now `TestDeferredRemaindersWaitButNotForEver`. Its case "stall" stays, and also requires that the decision neither renews nor ends the pause. `TestRemaindersAfterTheDecisionWaitForThePauseAfterTheLastPart` replaces its case "certificate". |
 | `dissemination.TestRemaindersAfterTheVotesKeepAShorterQueue` | Now `TestRemaindersAfterThePauseKeepAShorterQueue`: the same assertion, after the pause instead of the certificate. |
 | `disseminationsim`, all scenarios | The simulated certificate only stops the offers. No limit changed. |
+
+`TestHashesAreFetchedFromOneHolderAtATime` makes the same assertion without `Exchange.HasWantedHashes`, which had no other caller.
+`TestNearestUntriedSourceIsAskedFirst` existed for 20 minutes. `TestOnlyMemberOnPartsAsksTheNearestUntriedSourceFirst` has its case and the opposite one.

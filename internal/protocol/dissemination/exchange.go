@@ -181,11 +181,6 @@ func (e *Exchange) WantHashes(holder int, hashes []chain.Hash) {
 	}
 }
 
-// HasWantedHashes reports whether a holder has yet to answer for a missing hash of WantHashes.
-func (e *Exchange) HasWantedHashes(holder int) bool {
-	return e.table.peers[holder].wantedHashes.trim(e.table.IsMissing)
-}
-
 // HandleStatus takes another member's status. An honest member never causes an error.
 func (e *Exchange) HandleStatus(sender int, status *wire.DealingStatus) error {
 	table, p := e.table, e.table.peers[sender]

@@ -534,7 +534,8 @@ func TestHashesAreFetchedFromOneHolderAtATime(t *testing.T) {
 		f.AddDealing(9)
 		f.HandleBatch(2, Batch{FetchID: sent.id, DealingCount: 1})
 	})
-	if hashes := f.takeRequests(3)[0].hashes; !slices.Equal(hashes, []chain.Hash{second}) || f.HasWantedHashes(2) || !f.HasWantedHashes(3) {
+	owesHashes := func(holder int) bool { return f.table.peers[holder].wantedHashes.trim(f.table.IsMissing) }
+	if hashes := f.takeRequests(3)[0].hashes; !slices.Equal(hashes, []chain.Hash{second}) || owesHashes(2) || !owesHashes(3) {
 		t.Errorf("member 3 is asked for %v, expected the hash that member 2 lacks, and no further request to that", hashes)
 	}
 }
@@ -655,23 +656,24 @@ func TestRemaindersAfterThePauseKeepAShorterQueue(t *testing.T) {
 	}
 }
 
-func TestNearestUntriedSourceIsAskedFirst(t *testing.T) {
-	const nearSource = 100
-	f := newFixture(t, pullMemberCount, func(config *Config) {
-		config.GetRoundTrip = func(member int) time.Duration {
-			if member == nearSource {
-				return time.Millisecond
-			}
-			return 90 * time.Millisecond
+func TestOnlyMemberOnPartsAsksTheNearestUntriedSourceFirst(t *testing.T) {
+	const firstSource, nearSource = 2, 100
+	getRoundTrip := func(member int) time.Duration {
+		if member == nearSource {
+			return time.Millisecond
 		}
-	})
-	f.isInactive = true
-	for _, source := range []int{2, nearSource, pullMemberCount} {
-		f.receiveOffer(source, 9)
+		return 90 * time.Millisecond
 	}
-	f.isInactive = false
-	f.runEvent(func() {})
-	f.takeRequests(nearSource)
+	for phase, expected := range map[downloadPhase]int{fetchingWholes: firstSource, fetchingParts: nearSource} {
+		f := newFixture(t, pullMemberCount, func(config *Config) { config.GetRoundTrip = getRoundTrip })
+		f.isInactive = true
+		for _, source := range []int{firstSource, nearSource, pullMemberCount} {
+			f.receiveOffer(source, 9)
+		}
+		f.isInactive = false
+		f.runEvent(func() { f.downloader.setPhase(phase) })
+		f.takeRequests(expected)
+	}
 }
 
 func TestUnaskedPartDoesNotTurnMemberToParts(t *testing.T) {

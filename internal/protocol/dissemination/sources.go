@@ -129,7 +129,10 @@ func (l *candidateList) computeRank(p *peer, medianLatency time.Duration) time.D
 	if p.lastSize > 0 {
 		return rank + p.lastLatency
 	}
-	rank += firstBatchRoundTripCount * p.roundTrip
+	if l.phase != fetchingWholes {
+		// Only a member that lags may prefer its neighbours. The others must carry the dealings between the regions.
+		rank += firstBatchRoundTripCount * p.roundTrip
+	}
 	// The secret order keeps all members from choosing the same source.
 	return rank + 2*medianLatency + explorationRank + explorationRank/2*time.Duration(l.orderIndexes[p.member])/memberCount
 }
