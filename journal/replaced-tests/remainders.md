@@ -10,3 +10,5 @@
 
 `TestHashesAreFetchedFromOneHolderAtATime` makes the same assertion without `Exchange.HasWantedHashes`, which had no other caller.
 `TestNearestUntriedSourceIsAskedFirst` existed for 20 minutes. `TestOnlyMemberOnPartsAsksTheNearestUntriedSourceFirst` has its case and the opposite one.
+`TestRemaindersAfterTheDecisionWaitForThePauseAfterTheLastPart` now renews the pause with a vouched part, and `TestPartsOutsideTheValuesStartThePauseButDoNotRenewIt` forbids that for others.
+The seeded bug `dissemination/remainders_wait_for_ever` now changes the constant, which has two uses.

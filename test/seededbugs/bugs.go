@@ -33,7 +33,7 @@ var ruleBugs = []bug{
 
 	{"dissemination/repeats_no_offer", ceremonyDirectory + "sync.go", " && c.clock.Monotonic < c.dealings.items.quietAt+failureTimeout", "", "ceremonysim.TestDealingsSpreadAfterAllOffersWereLost"},
 	{"dissemination/never_serves_after_push", "internal/protocol/dissemination/uploader.go", "u.Self)\n\t\tp.hasPendingPush = false", "u.Self)", "dissemination.TestPushedDealingIsServedOnlyOnTheSecondRequest"},
-	{"dissemination/remainders_wait_for_ever", "internal/protocol/dissemination/missing.go", "t.now + remainderPause", "t.now + time.Hour", "ceremonysim.TestMembersWithPartsServeMemberWithoutLinkToHolders"},
+	{"dissemination/remainders_wait_for_ever", "internal/protocol/dissemination/missing.go", "remainderPause = 5 * time.Second", "remainderPause = time.Hour", "ceremonysim.TestMembersWithPartsServeMemberWithoutLinkToHolders"},
 
 	{"ceremony/signs_in_standby", ceremonyDirectory + "signing.go", "g.isStandby || !g.isStarted()", "!g.isStarted()", "ceremony.TestStandbySignsNothing"},
 	{"ceremony/signs_without_sync", ceremonyDirectory + "publisher.go", "&message)\n\tp.outbox.output.MustSync = true", "&message)", "ceremony.TestAbortWaitsForSyncsAfterDeadline"},

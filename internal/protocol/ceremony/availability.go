@@ -48,7 +48,7 @@ func (a *availability) isAvailable(dealing *Message) bool {
 	return a.isWhole(dealing) || a.isVouched[dealing.Hash]
 }
 
-// deferRemainder leaves the rest of a dealing for after the certificate, if this member can vote without it.
+// deferRemainder leaves the rest of a dealing for after the key, if this member can vote without it.
 func (a *availability) deferRemainder(dealing *Message) {
 	if dealing.Form == FormPart && a.isVouched[dealing.Hash] {
 		a.bodies.DeferRemainder(dealing.Author)

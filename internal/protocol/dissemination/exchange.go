@@ -158,7 +158,8 @@ func (e *Exchange) AddPart(dealer int) {
 // its link nor its CPU from the votes.
 func (e *Exchange) DeferRemainder(dealer int) { e.downloader.deferRemainder(dealer) }
 
-// DeferAllRemainders reports that no vote needs a whole dealing any more. It also covers the parts that arrive later.
+// DeferAllRemainders reports that no vote needs a whole dealing any more. It also covers the parts that arrive later, but only
+// DeferRemainder renews the pause.
 func (e *Exchange) DeferAllRemainders() { e.downloader.deferAllRemainders() }
 
 // StopOffers reports that the dealings are agreed. A peer that lacks one then knows its holders from their votes, or from the

@@ -626,7 +626,10 @@ func TestRemaindersAfterTheDecisionWaitForThePauseAfterTheLastPart(t *testing.T)
 	})
 	f.receiveOffer(2, 9)
 	f.wait(remainderPause - time.Millisecond)
-	f.runEvent(func() { f.AddPart(10) })
+	f.runEvent(func() {
+		f.AddPart(10)
+		f.DeferRemainder(10)
+	})
 	f.receiveOffer(3, 10)
 	f.wait(remainderPause - time.Millisecond)
 	f.takeRequests()
@@ -635,6 +638,19 @@ func TestRemaindersAfterTheDecisionWaitForThePauseAfterTheLastPart(t *testing.T)
 	if f.takeRequests(3, 2); f.downloader.window.size != initialWindowSize {
 		t.Errorf("the window has %d bytes after the pause, expected %d", f.downloader.window.size, initialWindowSize)
 	}
+}
+
+func TestPartsOutsideTheValuesStartThePauseButDoNotRenewIt(t *testing.T) {
+	f := newFixture(t, pullMemberCount, func(config *Config) { config.AcceptsParts = true })
+	f.runEvent(f.DeferAllRemainders)
+	f.wait(remainderPause)
+	f.runEvent(func() { f.AddPart(9) })
+	f.receiveOffer(2, 9)
+	f.wait(remainderPause - time.Millisecond)
+	f.runEvent(func() { f.AddPart(10) })
+	f.takeRequests()
+	f.wait(time.Millisecond)
+	f.deliverRemainder(2, 9)
 }
 
 func TestRemaindersAfterThePauseKeepAShorterQueue(t *testing.T) {

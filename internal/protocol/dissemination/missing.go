@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// remainderPause runs from the last deferred part. It exceeds the time to this member's key, and to those of the members
+	// remainderPause runs from the last part of DeferRemainder. It exceeds the time to this member's key, and to those of the members
 	// behind the same link. It ends without a key too, because a member that the quorum needs may reach a whole dealing only
 	// through this one.
 	remainderPause = 5 * time.Second
@@ -95,7 +95,8 @@ func (*missingTable) canRequest(current attempts) bool {
 
 func (t *missingTable) updateExclusion(dealer int) {
 	dealing := &t.dealings[dealer]
-	isDeferred := dealing.push == pushAwaited || (dealing.hasPart && (t.phase == fetchingParts || (dealing.isRemainderDeferred && t.pauseEnd.IsArmed())))
+	isPaused := t.pauseEnd.IsArmed() && (dealing.isRemainderDeferred || t.defersAllRemainders)
+	isDeferred := dealing.push == pushAwaited || (dealing.hasPart && (t.phase == fetchingParts || isPaused))
 	switch {
 	case t.held.contains(dealer) || isDeferred || !t.canRequest(dealing.attempts):
 		t.excluded.add(dealer)
@@ -128,9 +129,7 @@ func (t *missingTable) addPart(dealer int) {
 		t.dealings[dealer].hasPart = true
 		t.partCount++
 		t.dealings[dealer].lateCount = 0
-		if t.defersAllRemainders {
-			t.deferRemainder(dealer)
-		}
+		t.startPause()
 		t.updateExclusion(dealer)
 	}
 }
@@ -144,14 +143,17 @@ func (t *missingTable) deferRemainder(dealer int) {
 }
 
 func (t *missingTable) deferAllRemainders() {
-	if t.defersAllRemainders {
-		return
+	if !t.defersAllRemainders {
+		t.defersAllRemainders = true
+		t.startPause()
+		t.updateExclusions()
 	}
-	t.defersAllRemainders = true
-	for _, dealer := range t.PeerOrder {
-		if t.dealings[dealer].hasPart {
-			t.deferRemainder(dealer)
-		}
+}
+
+// startPause never renews the pause. Otherwise f dealers that no value lists could each prolong it with an unasked part.
+func (t *missingTable) startPause() {
+	if t.defersAllRemainders && t.partCount > 0 && !t.hasPauseEnded {
+		t.pauseEnd.ArmBy(t.now + remainderPause)
 	}
 }
 
