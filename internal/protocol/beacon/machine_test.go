@@ -280,6 +280,26 @@ func TestFewOfManyNewMeshConnectionsAreCompared(t *testing.T) {
 	}
 }
 
+func TestNonMemberRepeatsItsRequestOnFewOfManyNewMeshConnections(t *testing.T) {
+	node := newTestMember(chain.ChainPaced)
+	epoch := node.rounds.epochs[0].Epoch
+	epoch.IsSigner = false
+	config := node.Machine.peers.Config
+	config.Self = chain.ValidatorID{255}
+	node.Machine = NewMachine(config)
+	node.SetEpochs(node.now, []Epoch{epoch})
+	node.ReleaseRound(node.now, Key{1, 1})
+	for p := node.rounds.epochs[0].pending[1]; !p.isRequestRepeated; node.HandleTimer(node.now) {
+		node.now = node.now.Add(node.outbox.WakeAt.GetTime() - node.now.Monotonic)
+	}
+	for _, route := range node.peers {
+		node.HandleConnected(node.now, route)
+	}
+	if count := node.GetCounters().Requests; count != sampledConnectionCount {
+		t.Errorf("%d new connections got %d requests, expected %d", len(node.peers), count, sampledConnectionCount)
+	}
+}
+
 func TestOnlyTheFirstMembersInTheOrderAreAskedForProxies(t *testing.T) {
 	member := newTestMember(chain.ChainPaced)
 	for _, route := range member.peers[:100] {

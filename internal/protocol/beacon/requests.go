@@ -263,7 +263,10 @@ func (r *requester) needsEveryMember(p *pendingRound) bool {
 	switch {
 	case r.rounds.isFetching(p.Key):
 		return true
-	case p.timers == nil || p.isBackfilled() || !p.epoch.isMember():
+	case !p.epoch.isMember():
+		// It gets no partial signatures, so each further member would only send another copy of the round.
+		return false
+	case p.timers == nil || p.isBackfilled():
 		return p.isRequestRepeated
 	}
 	return isAskingMember(p, max(p.timers.attemptCount-1, 0))
