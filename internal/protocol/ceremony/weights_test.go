@@ -1,6 +1,7 @@
 package ceremony
 
 import (
+	"errors"
 	"maps"
 	"math"
 	"slices"
@@ -156,6 +157,29 @@ func TestThresholdValueHasWeightTAndNoSurplus(t *testing.T) {
 			t.Errorf("dealers %v are valid: %t and accepted: %t, expected %t and %t", test.dealers, isValid, isAccepted, test.isValid, test.isAccepted)
 		}
 	}
+}
+
+// W is 27, f is 8 and t is 11. The malicious members are the second primary dealer and the two lightest, which deal unasked.
+func TestSubstituteThatWasNeverAskedIsNotAbsent(t *testing.T) {
+	f := newWeightedFixture(t, chain.DealersThreshold, 3, 8, 4, 4, 4, 2, 2)
+	first := f.signRealDealing(f.dealers.order[1])
+	second := f.signAs(first.Author, Message{Kind: KindDealing, Body: dkgtest.CorruptShares(f.session, first.Body, 1)})
+	entries := []*Message{f.signRealDealing(2), f.signRealDealing(6), f.signRealDealing(7)}
+	f.runJobs(f.deliverMessages(entries[0], first).Jobs)
+	f.runJobs(f.deliverMessages(second, entries[1], entries[2]).Jobs)
+	if value := f.dealings.values.addEntries(entries); !f.dealings.values.isValid(value) || f.dealings.objectsTo(value) {
+		t.Fatal("the member refuses the value that replaces the dealer with two dealings")
+	}
+	f.deliverFromOthers(Message{Kind: KindReport, Subject: f.decideValue(StageDealings, entries...)})
+	f.decideValue(StageReports)
+	if f.guard.hasSigned(KindDealing) || len(f.Status().Qualified) != len(entries) {
+		t.Fatalf("the qualified dealers are %v, expected %d, and no dealing of this member", f.Status().Qualified, len(entries))
+	}
+	var violation error
+	if slices.Contains(f.Status().Absent, f.getMemberID(f.self)) {
+		violation = errors.New("the member is absent, but no rule asked it to deal")
+	}
+	require.KnownBug(t, "threshold-1", violation)
 }
 
 func TestOnlyPrimaryDealingsAreBurnedBeforeTheDecision(t *testing.T) {

@@ -265,13 +265,20 @@ func (s *simulation) measureRun() measurement {
 		burnEnd := dealingEnd + time.Duration(times[n].remainingJobCount)*n.burn/time.Duration(s.timing.workerCount)
 		burnWaits = append(burnWaits, burnEnd-floor)
 		reportWaits = append(reportWaits, min(times[n].reportWait, s.timing.complaintWindow))
-		if slices.Contains(status.Absent, s.getMemberID(n.member)) {
+		if slices.Contains(status.Absent, s.getMemberID(n.member)) && !s.mayBePassedOver(n.member) {
 			result.omittedDealerCount++
 		}
 	}
 	result.lateBurnTime = max(0, slices.Max(burnWaits)-slices.Max(dealingWaits))
 	result.windowWait = slices.Max(dealingWaits) + slices.Max(reportWaits)
 	return result
+}
+
+// mayBePassedOver selects the healthy members that known issue threshold-1 can list as absent: the substitutes, once a value
+// can replace a dealer that signed two dealings. checkInclusion still requires their dealings if those arrived in time.
+func (s *simulation) mayBePassedOver(member int) bool {
+	return !slices.Contains(s.listPrimaryDealers(), member) &&
+		slices.ContainsFunc(s.dealerOrder, func(dealer int) bool { return len(s.ledger.dealings[dealer]) > 1 })
 }
 
 func (s *simulation) countFailedLotteries() (count int) {

@@ -70,12 +70,50 @@ func TestWorstPlansStayWithinLimits(t *testing.T) {
 	})
 }
 
-// This is the setting of the target, which allows nothing for burns: those of 512 seats outlast the dealing window.
-func TestWorstPlansStayWithinTargetWithLongBurns(t *testing.T) {
+// worstLongBurnTrials holds results of TestSearch in version 3, with the burn of 512 seats and equal weights.
+var worstLongBurnTrials = []struct {
+	name        string
+	seed        uint64
+	dealers     chain.Dealers
+	faultyOrder faultyOrder
+	text        string
+}{
+	{"wasted_burn_and_split_views", 97, chain.DealersAll, lightestFaulty, `bad_shares=accomplice clock_skew=500ms dealing.conflict=all_but_f
+		proposal/2.delay=never proposal/2.to=all_but_f report.delay=never split_views=all_but_f voter=useless_first_prevotes`},
+	{"split_views_in_both_stages", 981, chain.DealersThreshold, heaviestFaulty, `batch.delay=22s batch.to=last dealing.conflict=one
+		dealing.conflict.from=half proposal/1.delay=1s proposal/1.to=f+1 proposal/2.delay=4s proposal/2.to=all_but_f
+		split_views=half split_views.delay=200ms split_views.stages=second voter=eager_votes`},
+	{"unasked_dealers_replace_conflicting_ones", 325, chain.DealersThreshold, randomFaulty, `inventory_request.delay=never script=two_dealings
+		split_views=one split_views.stages=second views=view_inflation`},
+}
+
+// The burns of 512 seats outlast the dealing window, so late dealings cost nothing. The voting rules still let a value waste one
+// burn per worker, and with that burn an attack can miss the target; see journal/adversarial-search.md.
+func TestWorstPlansWithLongBurnsWasteAtMostOneBurn(t *testing.T) {
+	const burn = 8500 * time.Millisecond
+	computeLimit := func(result trialResult) time.Duration {
+		workerCount := result.scaleWorkerCount()
+		return maxPlanDelays[chain.ProtocolVersion3] + time.Duration(min(result.surplusBurnCount, workerCount))*burn/time.Duration(workerCount)
+	}
 	runVersions(t, []uint32{chain.ProtocolVersion3}, []int{4}, func(t *testing.T, base trial) {
-		base.burn = 8500 * time.Millisecond
-		runWorstPlans(t, base, func(trialResult) time.Duration { return maxPlanDelays[chain.ProtocolVersion3] })
+		base.burn = burn
+		runWorstPlans(t, base, computeLimit)
+		for _, worst := range worstLongBurnTrials {
+			t.Run(worst.name, func(t *testing.T) {
+				base.weightProfile, base.dealers, base.faultyOrder = equalWeights, worst.dealers, worst.faultyOrder
+				base.plan = mustSucceed(parsePlan(worst.text + " leading/1=2 leading/2=2"))
+				checkPlanDelays(t, base, worst.seed, computeLimit)
+			})
+		}
 	})
+}
+
+func checkPlanDelays(t *testing.T, planned trial, firstSeed uint64, computeLimit func(trialResult) time.Duration) {
+	for _, result := range runPlanSeeds(t, planned, sim.SeedRange{First: firstSeed, Count: 4}) {
+		if limit := computeLimit(result); !*largeFlag && result.getDelay() > limit {
+			t.Errorf("expected a delay of at most %v: %v", limit, result)
+		}
+	}
 }
 
 // runWorstPlans uses both kinds of dealers in version 3, unless -sim.dealers selects one.
@@ -94,11 +132,7 @@ func runWorstPlans(t *testing.T, base trial, computeLimit func(trialResult) time
 					planned.plan = mustSucceed(parsePlan(worst.text))
 					planned.memberCount = fullSize
 				}
-				for _, result := range runPlanSeeds(t, planned, sim.SeedRange{First: worst.seed, Count: 4}) {
-					if limit := computeLimit(result); !*largeFlag && result.getDelay() > limit {
-						t.Errorf("expected a delay of at most %v: %v", limit, result)
-					}
-				}
+				checkPlanDelays(t, planned, worst.seed, computeLimit)
 			})
 		}
 	}
