@@ -140,8 +140,10 @@ func (m *MemberMonitor) HandleFrame(_ context.Context, peer chain.ValidatorID, r
 	if len(report.Epochs) > MaxReportedEpochs {
 		return nil
 	}
+	// Members that started together ask in the same tick. Their requests cross, and each answers the other.
+	hasCrossed := m.members[peer] != nil && m.members[peer].requestTick > 0
 	m.members[peer] = &memberState{isConnected: true, report: report, reportTick: m.tick, frameTick: m.tick}
-	if report.NeedsReply {
+	if report.NeedsReply && !hasCrossed {
 		m.sendFrame(peer, encodeMemberReport(m.report))
 	}
 	return nil

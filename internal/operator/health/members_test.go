@@ -188,6 +188,20 @@ func TestMemberIsAskedOnlyAfterItsOtherFramesEnd(t *testing.T) {
 	c.expectProblem(api.ProblemUnreachable, true, c.ids...)
 }
 
+func TestRequestsThatCrossNeedNoReply(t *testing.T) {
+	const checkCount = 3
+	c := newTestCommittee(t, 1)
+	peer := c.peers[c.ids[0]]
+	for range checkCount*checkTicks + silentTicks {
+		peer.HandleTick(true, CeremonyWait{})
+		c.runTicks(1)
+	}
+	c.expectProblem("", true, c.ids...)
+	if problem := peer.FindProblem(&c.view, api.MemberProgress{Connected: true}); problem != "" || c.sentCount != checkCount {
+		t.Errorf("the peer sees problem %q after %d frames, expected none after %d", problem, c.sentCount, checkCount)
+	}
+}
+
 func TestChecksCauseBoundedTraffic(t *testing.T) {
 	const peerCount, checkCount, checkInterval = 149, 12, 25 * time.Second
 	for _, ticksPerReply := range []int{1, 2} {
