@@ -162,10 +162,9 @@ func (s *Store) commitChanges(changes []change) (err error) {
 	if err := cmp.Or(err, s.checkPath()); err != nil {
 		return err
 	}
-	// bbolt maps each page that it changes, so the resident set would otherwise grow with the file, by each epoch's records.
-	if size := current.metas.getUsedSize(); size < next.metas.getUsedSize() {
-		diskio.UnmapPages(s.database.Info().Data, size)
-	}
+	// bbolt maps each page that it changes, and the kernel its neighbours. The resident set would so grow with the file, by each
+	// epoch's records.
+	diskio.UnmapPages(s.database.Info().Data, current.metas.getUsedSize())
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.previous = current
