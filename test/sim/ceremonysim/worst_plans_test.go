@@ -87,8 +87,8 @@ var worstLongBurnTrials = []struct {
 		split_views=one split_views.stages=second views=view_inflation`},
 }
 
-// The burns of 512 seats outlast the dealing window, so late dealings cost nothing. The voting rules still let a value waste one
-// burn per worker, and with that burn an attack can miss the target; see journal/adversarial-search.md.
+// The burns of 512 seats outlast the dealing window, so late dealings cost nothing, and worstPlans must meet the target. The voting
+// rules still let a value waste one burn per worker, with which worstLongBurnTrials can miss it; see journal/adversarial-search.md.
 func TestWorstPlansWithLongBurnsWasteAtMostOneBurn(t *testing.T) {
 	const burn = 8500 * time.Millisecond
 	computeLimit := func(result trialResult) time.Duration {
@@ -97,7 +97,7 @@ func TestWorstPlansWithLongBurnsWasteAtMostOneBurn(t *testing.T) {
 	}
 	runVersions(t, []uint32{chain.ProtocolVersion3}, []int{4}, func(t *testing.T, base trial) {
 		base.burn = burn
-		runWorstPlans(t, base, computeLimit)
+		runWorstPlans(t, base, func(trialResult) time.Duration { return maxPlanDelays[chain.ProtocolVersion3] })
 		for _, worst := range worstLongBurnTrials {
 			t.Run(worst.name, func(t *testing.T) {
 				base.weightProfile, base.dealers, base.faultyOrder = equalWeights, worst.dealers, worst.faultyOrder
