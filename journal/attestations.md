@@ -37,6 +37,21 @@ Only the chosen design was built. The other options were rejected on the argumen
 - 14 failing seeds of the first 8,000 were wrong assumptions of the simulator. In 13, members that never got the successor's announcement left less than
   `t`. In one, a node's only honest neighbour lacked the epoch. Both are assumptions of G13 now, and 8,000 seeds pass.
 
+## Timers
+
+A later review, by reading, asked of each timer and count whether a rule could replace it. None was replaced. Apart from an epoch's own start, they decide when a node sends or waits, never what it signs.
+
+| Timer | The rule that already covers the usual case | Why the timer stays |
+|---|---|---|
+| Retries, 0.5 s to 2 min | A collector that connects gets the partial signature at once. | A connected collector that stays silent causes no event. |
+| `shareRequestAttempt` | | Obtaining a deferred share at the first attempt would cost the burns even when the others suffice. |
+| `maxMeshHold`, 10 s | The handover ends the hold. | Without `t` signers it never comes. Holding until the next epoch's end would keep two meshes for a whole epoch. |
+| `nextStartAt` | | It is an epoch's start on the wall clock, not an estimate. |
+| Comparisons, 8 s | A new link gets one at once. | A dropped push causes no event, and message indexes are sparse, so no gap shows it. |
+| Sweeps, pages and their timeout, which share one deadline | A new key or a first link begins a sweep, and a productive page continues it. | A link may lie or not answer. Sweeps cannot replace the comparisons: they list all keys, so they back off to 10 min. |
+| The two rate limiters | | They bound resources, and wait for nobody. |
+| `waitTimeout`, 5 s | The signature ends the wait. | A client's request must end. |
+
 ## Measurements
 
 `BenchmarkAttestations`, all processes and the driver on 3 cores and one disk, with half as many non-members as members. Each time runs from the first

@@ -29,6 +29,21 @@ valid copy wins; a held item costs no pairing. Only single fetches choose, with 
 
 Round files also hold the handovers and messages, which have fixed sizes. bbolt would have needed its own checksums and repair.
 
+## Timers
+
+A later review, by reading, asked of each timer whether a rule could replace it. None was replaced, and none decides whether data is accepted.
+
+| Timer | Why it stays |
+|---|---|
+| Poll, 1 s; scan, 1 min | Events already start a poll, and a new active epoch a scan. But an upstream can omit events, and the stream has no replay. |
+| `divergenceTimeout`, 10 s | An epoch's first round precedes its handover. Only time tells that gap from a handover that never comes. |
+| `startGracePeriod`, 2 s | The rule "ready after every upstream's first poll" would let one silent upstream delay the readiness by 10 s, and a slow liar by more. |
+| `syncLifetime`, the request and idle timeouts | A blocked disk or a dead path causes no event. |
+| `hedgeDelay`, 200 ms | Asking all upstreams at once would multiply the validators' load. |
+| `minPollInterval`, `failureLifetime`, `backfillPause`, the backoffs | They bound the work that upstreams and clients can cause. |
+| `earlyRequestTolerance`, `latestWaitTimeout` | They bound a client's wait. |
+| The idle backfiller's wakeup, 1 s | This one could go: the earliest `retryAt`, and a signal for each change of the epochs, would replace it. That is more code, to save one wakeup beside each second's polls. |
+
 ## Cost
 
 `bench/readers`, with the conditions of docs/integrate/follower.md; 5,000 clients. Versions ran alternately.
