@@ -38,6 +38,12 @@ const (
 	churnRate = 2
 	// comparedRoundCount is the least number of rounds that each epoch has before the next one is announced.
 	comparedRoundCount = 3
+	// seatsPerMember is the mean weight in protocol version 3.
+	seatsPerMember = 3
+	// batchCount is the greatest number of steps in which the last nodes are upgraded.
+	batchCount = 5
+	// maxKillDelayPerMember follows the time of a migration, which grows with the transcripts.
+	maxKillDelayPerMember = 2 * time.Millisecond
 )
 
 // rollingUpgrade is a network whose nodes move from the previous release to this checkout.
@@ -47,6 +53,10 @@ type rollingUpgrade struct {
 	// pending holds the nodes that still run the release, in the order of their upgrades.
 	pending []manifest.Node
 	epoch   uint64
+	random  *rand.Rand
+	// active is the announcement of the last epoch with a key, and report lists all epochs.
+	active *chain.Announcement
+	report observer.Report
 
 	valueCount, roundCount, midCeremonyCount atomic.Int64
 }
@@ -59,10 +69,10 @@ func TestRollingUpgrade(t *testing.T) {
 			Network:      chain.Network{BeaconPeriod: *beaconPeriod, DealingWindow: *ceremonyTimeout / 20, ComplaintWindow: *ceremonyTimeout / 20},
 			PollInterval: localnet.DefaultPollInterval + time.Duration(*committeeSize)*3*time.Millisecond,
 		}
-		upgrade := &rollingUpgrade{binary: buildCurrentBinary(t), releaseBinary: release}
+		upgrade := &rollingUpgrade{binary: buildCurrentBinary(t), releaseBinary: release, random: rand.New(rand.NewPCG(*seed, 0))}
 		report := localnet.Run(t, options, func(ctx context.Context, network *localnet.Network) error {
 			upgrade.Network = network
-			for _, index := range rand.New(rand.NewPCG(*seed, 0)).Perm(len(network.Nodes)) {
+			for _, index := range upgrade.random.Perm(len(network.Nodes)) {
 				upgrade.pending = append(upgrade.pending, network.Nodes[index])
 			}
 			return upgrade.runEpochs(ctx)
@@ -84,31 +94,34 @@ func TestRollingUpgrade(t *testing.T) {
 type epochStep struct {
 	injectFaults func(context.Context, *observer.Watch) error
 	lacksQuorum  bool
-	// period, unless it is 0, selects protocol version 2.
-	period chain.BeaconPeriod
+	// period, unless it is 0, selects protocol version 2 if protocol is zero.
+	period   chain.BeaconPeriod
+	protocol manifest.Protocol
 }
 
-// runEpochs runs one epoch on the release, six on a mixed network and three after the last upgrade. Each part has both protocol
-// versions and both kinds of pacing.
+// runEpochs runs one epoch on the release, six on a mixed network and three after the last upgrade. Each part has protocol
+// versions 1 and 2 and both kinds of pacing. Two epochs of version 3 follow, with weights and both kinds of dealers.
 func (u *rollingUpgrade) runEpochs(ctx context.Context) error {
 	churn := observer.NewBackground(ctx)
 	defer churn.Stop()
 	churn.Go(func(ctx context.Context) { u.Churn(ctx, churnRate, *seed) })
-	var last *chain.Announcement
 	clockPaced := chain.BeaconPeriod(*beaconPeriod)
+	allDealers := manifest.Protocol{ProtocolVersion: chain.ProtocolVersion3, TotalWeight: seatsPerMember * *committeeSize}
+	thresholdDealers := allDealers
+	thresholdDealers.Dealers = chain.DealersThreshold
 	for _, step := range []epochStep{
 		{},
 		{injectFaults: u.upgradeBlockingMinority}, {injectFaults: u.upgradeWhileMembersArePaused, period: clockPaced},
 		{period: chain.ChainPaced}, {}, {lacksQuorum: true}, {injectFaults: u.upgradeRestAfterKillingAllMembers},
 		{}, {period: clockPaced}, {period: chain.ChainPaced},
+		{protocol: allDealers, period: clockPaced}, {protocol: thresholdDealers, period: chain.ChainPaced, injectFaults: u.killAllMembers},
 	} {
-		var err error
-		if last, err = u.runEpoch(ctx, step); err != nil {
+		if err := u.runEpoch(ctx, step); err != nil {
 			return err
 		}
 	}
 	churn.Stop()
-	if err := errors.Join(u.RecordHandover(ctx, last, u.Nodes), u.WaitForNewestRecords(ctx, u.Nodes)); err != nil {
+	if err := errors.Join(u.RecordHandover(ctx, u.active, u.Nodes), u.WaitForNewestRecords(ctx, u.Nodes)); err != nil {
 		return err
 	}
 	return u.compareStatesAround(ctx, u.Nodes, func() error {
@@ -117,14 +130,18 @@ func (u *rollingUpgrade) runEpochs(ctx context.Context) error {
 	})
 }
 
-func (u *rollingUpgrade) runEpoch(ctx context.Context, step epochStep) (*chain.Announcement, error) {
-	members, err := u.Manifest.SelectCommittee(*committeeSize, uint(u.epoch))
+func (u *rollingUpgrade) runEpoch(ctx context.Context, step epochStep) error {
+	candidates, err := u.Manifest.SelectCommittee(*committeeSize, uint(u.epoch))
 	if err != nil {
-		return nil, err
+		return err
 	}
 	u.epoch++
+	members, weights, err := step.protocol.DrawCommittee(candidates, *seed, u.epoch)
+	if err != nil {
+		return err
+	}
 	plan := observer.Plan{
-		Epoch: u.epoch, Members: members, LeadTime: *ceremonyTimeout / 20, CeremonyTimeout: *faultFreeTimeout,
+		Epoch: u.epoch, Members: members, Protocol: step.protocol, Weights: weights, LeadTime: *ceremonyTimeout / 20, CeremonyTimeout: *faultFreeTimeout,
 		InjectFaults: step.injectFaults, TranscriptCount: 10, BeaconPeriod: step.period,
 	}
 	if step.injectFaults != nil {
@@ -137,21 +154,40 @@ func (u *rollingUpgrade) runEpoch(ctx context.Context, step epochStep) (*chain.A
 	}
 	result, err := u.RunEpoch(ctx, plan)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	for _, member := range result.Members[len(plan.Down):] {
 		if member.Epoch.State != expectedState || member.Epoch.EvidenceCount > 0 {
-			return nil, fmt.Errorf("epoch %d is %s on %s with %d items of evidence, expected %s and none",
+			return fmt.Errorf("epoch %d is %s on %s with %d items of evidence, expected %s and none",
 				u.epoch, member.Epoch.State, member.Name, member.Epoch.EvidenceCount, expectedState)
 		}
 	}
+	u.report.Epochs = append(u.report.Epochs, result.Report)
 	if step.lacksQuorum {
-		return result.Announcement, u.Restart(ctx, plan.Down)
+		return u.Restart(ctx, plan.Down)
 	}
-	if result.Announcement.IsChainPaced() {
-		return result.Announcement, u.releaseRounds(ctx)
+	return u.activateEpoch(ctx, members, result.Announcement)
+}
+
+// activateEpoch requires every round that the active epoch owed during the ceremony of next, then the first rounds of next and its handover.
+func (u *rollingUpgrade) activateEpoch(ctx context.Context, members []manifest.Node, next *chain.Announcement) (err error) {
+	if u.active != nil && !u.active.IsChainPaced() {
+		end := slices.MinFunc([]time.Time{time.Now(), next.EpochStart}, time.Time.Compare)
+		readers := u.Nodes[:min(len(u.Nodes), observer.BeaconReaderCount)]
+		if _, err := u.ReadRounds(ctx, u.active, end, readers, func(api.BeaconRound) {}); err != nil {
+			return err
+		}
 	}
-	return result.Announcement, u.waitForRounds(ctx, members, result.Announcement)
+	u.active = next
+	if next.IsChainPaced() {
+		err = u.releaseRounds(ctx)
+	} else {
+		err = u.waitForRounds(ctx, members, next)
+	}
+	if err != nil {
+		return err
+	}
+	return u.VerifyHandovers(ctx, &u.report, u.Nodes)
 }
 
 func (u *rollingUpgrade) releaseRounds(ctx context.Context) error {
@@ -177,30 +213,34 @@ func (u *rollingUpgrade) waitForRounds(ctx context.Context, members []manifest.N
 
 // upgradeBlockingMinority upgrades f+1 members while they verify, so the key depends on their resumed ceremonies.
 func (u *rollingUpgrade) upgradeBlockingMinority(ctx context.Context, watch *observer.Watch) error {
-	victims := manifest.Subtract(u.pending, manifest.Subtract(u.Nodes, watch.Members))[:getFaultLimit()+1]
+	victims := u.selectPending(watch.Members, getFaultLimit()+1)
 	if err := watch.WaitForPhase(ctx, victims, api.PhaseVerifying); err != nil {
 		return err
 	}
 	return u.upgradeNodes(ctx, victims)
 }
 
-// upgradeWhileMembersArePaused needs every running member for the key, and then upgrades a third of the pending nodes
-// one by one. The paused members obtain their shares afterwards.
+// upgradeWhileMembersArePaused needs every running member for the key, and upgrades a third of the pending nodes among them
+// when they begin to vote. The paused members obtain their shares afterwards.
 func (u *rollingUpgrade) upgradeWhileMembersArePaused(ctx context.Context, watch *observer.Watch) error {
 	paused, running := watch.Members[:getFaultLimit()], watch.Members[getFaultLimit():]
+	victims := u.selectPending(running, len(u.pending)/3)
 	if err := watch.WaitForPhase(ctx, paused, api.PhaseDealing); err != nil {
 		return err
 	}
 	u.Pause(paused)
 	defer u.Resume(paused)
-	if err := watch.WaitForStates(ctx, running, watch.Announcement.CeremonyDeadline, api.StateSucceeded); err != nil {
+	if err := watch.WaitForPhase(ctx, running, api.PhaseDealingAgreement); err != nil {
 		return err
 	}
-	return u.upgradeOneByOne(ctx, manifest.Subtract(u.pending, paused)[:len(u.pending)/3])
+	if err := u.upgradeNodes(ctx, victims); err != nil {
+		return err
+	}
+	return watch.WaitForStates(ctx, running, watch.Announcement.CeremonyDeadline, api.StateSucceeded)
 }
 
-// upgradeRestAfterKillingAllMembers makes a mixed committee resume from its disks, and then upgrades all pending nodes.
-func (u *rollingUpgrade) upgradeRestAfterKillingAllMembers(ctx context.Context, watch *observer.Watch) error {
+// killAllMembers makes the committee resume from its disks.
+func (u *rollingUpgrade) killAllMembers(ctx context.Context, watch *observer.Watch) error {
 	if err := watch.WaitForPhase(ctx, watch.Members, api.PhaseReporting); err != nil {
 		return err
 	}
@@ -208,29 +248,45 @@ func (u *rollingUpgrade) upgradeRestAfterKillingAllMembers(ctx context.Context, 
 	if err := u.Restart(ctx, watch.Members); err != nil {
 		return err
 	}
-	if err := watch.WaitForStates(ctx, watch.Members, watch.Announcement.CeremonyDeadline, api.StateSucceeded); err != nil {
-		return err
-	}
-	return u.upgradeOneByOne(ctx, u.pending)
+	return watch.WaitForStates(ctx, watch.Members, watch.Announcement.CeremonyDeadline, api.StateSucceeded)
 }
 
-func (u *rollingUpgrade) upgradeOneByOne(ctx context.Context, nodes []manifest.Node) error {
-	for node := range slices.Chunk(nodes, 1) {
-		if err := u.upgradeNodes(ctx, node); err != nil {
+// upgradeRestAfterKillingAllMembers makes a mixed committee resume from its disks, and then upgrades all pending nodes.
+func (u *rollingUpgrade) upgradeRestAfterKillingAllMembers(ctx context.Context, watch *observer.Watch) error {
+	if err := u.killAllMembers(ctx, watch); err != nil {
+		return err
+	}
+	for batch := range slices.Chunk(u.pending, 1+(len(u.pending)-1)/batchCount) {
+		if err := u.upgradeNodes(ctx, batch); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
+// selectPending returns at most count of candidates that still run the release, in the order of the upgrades.
+func (u *rollingUpgrade) selectPending(candidates []manifest.Node, count int) []manifest.Node {
+	selected := manifest.Subtract(u.pending, manifest.Subtract(u.Nodes, candidates))
+	return selected[:min(count, len(selected))]
+}
+
+// upgradeNodes stops half of nodes as the runbook says, and kills the others. It interrupts each one's migration.
 func (u *rollingUpgrade) upgradeNodes(ctx context.Context, nodes []manifest.Node) error {
 	u.pending = manifest.Subtract(u.pending, nodes)
+	killDelays := make([]time.Duration, len(nodes))
+	for index := range killDelays {
+		killDelays[index] = time.Duration(u.random.Int64N(int64(*committeeSize) * int64(maxKillDelayPerMember)))
+	}
 	return u.compareStatesAround(ctx, nodes, func() error {
-		for _, node := range nodes {
+		return observer.ForEach(nodes, func(index int, node manifest.Node) error {
+			if index%2 == 0 {
+				u.Kill([]manifest.Node{node})
+			} else {
+				u.Terminate(node)
+			}
 			u.Launcher.SetOverrides(node, launcher.Overrides{Binary: u.binary})
-		}
-		u.Kill(nodes)
-		return nil
+			return interruptMigration(ctx, u.Launcher, node, killDelays[index])
+		})
 	})
 }
 

@@ -74,6 +74,11 @@ func (s *durableState) addEpoch(ctx context.Context, client *api.Client, epoch u
 		partial, signError := client.Sign(ctx, epoch, []byte("upgrade"))
 		err = errors.Join(err, signError, addValue(s, prefix+"signature of the share", partial))
 	}
+	if announcementError == nil && announcement.ProtocolVersion >= chain.ProtocolVersion3 {
+		if handover, handoverError := client.GetHandover(ctx, epoch); handoverError == nil {
+			err = errors.Join(err, addValue(s, prefix+"handover", handover))
+		}
+	}
 	return errors.Join(err, s.addBeacon(ctx, client, view))
 }
 
