@@ -31,7 +31,8 @@ type ChainState struct {
 	// Registry has the height at which the validator set last changed. Keep the validators' order between states, which makes a change cheap.
 	Registry chain.Registry
 	// Epochs lists, oldest first, every epoch from the oldest one whose rounds the chain still needs. That is at least
-	// the active epoch and all later ones, cancelled ones included.
+	// the active epoch and all later ones, cancelled ones included. With clock pacing, list every epoch that nodes retain:
+	// a node that was down or restored learns only from the next epoch where its last one ended.
 	Epochs []ChainEpoch
 }
 

@@ -185,7 +185,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The node cannot obtain rounds of a past epoch.
-          action: Run tuvara status, and contact the operators of that epoch's members.
+          action: Run tuvara status. Announce any later epoch that the node lacks, or contact the operators of that epoch's members.
 
       - alert: TuvaraHandoverMissing
         expr: tuvara_health_condition{code="handover_missing"} == 1

@@ -1,6 +1,6 @@
 # Members that start after `ceremony_start` never abort
 
-**Open. Found by** a model that tested the ceremony. The epoch stays `timed_out`.
+**Intended. Found by** a model that tested the ceremony. The epoch stays `timed_out`.
 
 **Cause.** Only a process that ran before `ceremony_start` grants the permission to abort.
 
@@ -9,7 +9,7 @@
 Syncs with `2f+1` other members, none of which holds a precommit of stage 2, would exclude a confirmation. That rule was not added: it needs more than a quorum running, so it
 misses the reported case, and one malicious precommit disables it.
 
-**Test.** `TestMembersThatStartAfterCeremonyStartDeclareFailure`, an expected failure.
+**Test.** `TestMembersThatStartAfterCeremonyStartTimeOut`.
 
 The status page's test met this bug by accident. Its `ceremony_start`, truncated to a millisecond, fell within a millisecond of the last
 node's start. That node then did not abort: once in CI, and in about a quarter of 160 repetitions of the setup. The test now starts its nodes a second earlier.

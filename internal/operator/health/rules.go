@@ -174,7 +174,8 @@ var rules = []rule{
 			api.ConditionDiskStalled, api.ConditionNetworkMismatch, api.ConditionNoGossipPeers, api.ConditionAnnouncementMismatch,
 			api.ConditionBeaconStalled,
 		},
-		action: "No peer has these rounds. Ask the operators of that epoch's members to run their nodes, which then sign them.",
+		action: "No peer has these rounds. If this node lacks a later epoch, have the chain node announce it. " +
+			"Otherwise ask the operators of that epoch's members to run their nodes, which then sign them.",
 	},
 	{
 		code: api.ConditionHandoverMissing, severity: api.SeverityWarning, delay: 30 * time.Second, detect: detectMissingHandover,
