@@ -48,21 +48,42 @@ func connectStar(t *testing.T, peerCount int) (centerEnds, peerEnds []*transport
 	return centerEnds, peerEnds
 }
 
+// congestedLink needs 24 s for the dealings of sendDealings.
+var congestedLink = namespace.Link{IP: getStarIP(0), UploadMbit: 0.5}
+
+// sendDealings sends a dealing of a committee of 150 to 150 peers, and returns the cause of the first connection that closes.
+func sendDealings(t *testing.T) error {
+	const peerCount, dealingSize = 150, 10_000
+	senders, _ := connectStar(t, peerCount)
+	closed := make(chan error, peerCount)
+	for _, sender := range senders {
+		sender.Send(transport.PriorityBulk, make([]byte, dealingSize))
+		go func() {
+			_, err := sender.Receive() // The peers send nothing, so it returns only the end of the connection.
+			closed <- err
+		}()
+	}
+	select {
+	case err := <-closed:
+		return err
+	case <-time.After(2 * closeTimeout):
+		return nil
+	}
+}
+
 func TestCongestedLinkClosesNoConnection(t *testing.T) {
 	t.Parallel()
 	localnet.RunInNamespaces(t, func() {
-		// 150 dealings of a committee of 150 need 24 s at this rate.
-		const peerCount, dealingSize, uploadMbit = 150, 10_000, 0.5
-		require.NoError(t, namespace.ShapeLinks(t.Context(), netip.PrefixFrom(getStarIP(0), 24).Masked(), []namespace.Link{{IP: getStarIP(0), UploadMbit: uploadMbit}}))
-		senders, _ := connectStar(t, peerCount)
-		for _, sender := range senders {
-			sender.Send(transport.PriorityBulk, make([]byte, dealingSize))
-			go func() { _, _ = sender.Receive() }() // It reports the kernel's timeout.
-		}
-		require.NoError(t, observer.Sleep(t.Context(), 2*closeTimeout))
-		for _, sender := range senders {
-			require.NoError(t, context.Cause(sender.Context()))
-		}
+		require.NoError(t, namespace.ShapeLinks(t.Context(), netip.PrefixFrom(getStarIP(0), 24).Masked(), []namespace.Link{congestedLink}))
+		require.NoError(t, sendDealings(t))
+	})
+}
+
+func TestCongestedOwnDeviceClosesNoConnection(t *testing.T) {
+	t.Parallel()
+	localnet.RunInNamespaces(t, func() {
+		require.NoError(t, namespace.ShapeOwnDevice(t.Context(), congestedLink))
+		require.KnownBug(t, "network-13", sendDealings(t))
 	})
 }
 

@@ -22,6 +22,15 @@ type Link struct {
 	UploadMbit, DownloadMbit float64
 }
 
+// ShapeOwnDevice limits the upload of link with a tail-drop queue on the loopback device. Unlike with ShapeLinks, the
+// sender's kernel sees each drop.
+func ShapeOwnDevice(ctx context.Context, link Link) error {
+	if err := Root.RunIP(ctx, "link set lo mtu 1500 gso_max_segs 1"); err != nil {
+		return err
+	}
+	return Root.runTool(ctx, strings.Join(formatQueues("lo", "src", []Link{link}, func(link Link) float64 { return link.UploadMbit }), "\n"), "tc", "-batch", "-")
+}
+
 // ShapeLinks limits the traffic between the addresses of block, a loopback range, to the rates of links. Call it once.
 //
 // The packets leave for a router and return. A queue on the sender's own device would make the kernel slow the socket,
