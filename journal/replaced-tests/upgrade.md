@@ -16,3 +16,15 @@ a backup, and the database of every release opens whole.
 
 The third release's fixture comes from four nodes of 7b5b1aa in one test process, with the epochs of `runFixtureEpochs`. The node was stopped cleanly, so
 it is not the state after a crash.
+
+## The rolling upgrade at 150 members
+
+No test had failed, and no limit or seed has changed.
+
+| Changed | Now |
+|---|---|
+| `upgradeWhileMembersArePaused` upgraded a third of the pending nodes one by one, after the key | It upgrades that many running members at once during the first agreement, so the key of version 2 needs their migrated transcripts. |
+| Each upgraded node was killed | Half get SIGTERM. All are also killed during the migration, and again just after it. |
+| The last nodes were upgraded one by one | In at most five batches, which is one by one at CI's size |
+| The test ended on version 2 | Two epochs of version 3 follow, with their handovers. Each ceremony must leave no gap in the running beacon. |
+| `connectivity.TestCongestedLinkClosesNoConnection` | The same traffic, time and check, in a function that the expected failure of network-13 shares |
