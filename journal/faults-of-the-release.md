@@ -9,7 +9,7 @@ A model that wrote none of the fixes checked them at 13ff459, as a new operator 
 | # | Fault | Test | Before |
 |---|---|---|---|
 | 1 | Moved members never vote again | `TestReplacementVotesOnlyInLaterCeremonies`, `TestSecondProcessWaitsWithoutDisturbingFirst`, the devnet scenario `moves` | Report: four scripts |
-| 2 | No key after a power loss of 1,000 | `TestPowerLossOfAllMembersEndsInKey`, `TestConnectionChangesReadNoClocksPerEvent` | **No test in CI fails before:** the collapse needs 1,000 members. `TestMeasureLoad` at that size [shows its start](simulated-resources.md) on the release's rules. |
+| 2 | No key after a power loss of 1,000 | `TestPowerLossOfAllMembersEndsInKey`, `TestConnectionChangesReadNoClocksPerEvent` | **No test in CI fails before:** the collapse needs 1,000 members. A [model of the release's rules](simulated-resources.md#a-power-loss-of-1000-members) reproduces it. |
 | 3 | Repair multiplies the work | `TestEveryDealingReachesEveryLiveMemberAboutOnce`, `TestCatchUpFetchesEachMessageOnceAndSyncsWithFewPeers` | Report, and [real runs](overload-runs.md) without a key |
 | 4 | The marker `.unused` belongs to root | `TestCopiedKeysVoteAmongFewValidators` | Scenario: no key for 4 running of 8 |
 | 5 | A lost committee ends the values | `TestLostCommitteeIsReplacedWhileStakesChange` | [Report](lost-committee.md) |

@@ -39,47 +39,90 @@ Commit 70c0d88, seed 0, one run each. The real runs on one machine are the fourt
 **It does not show** the collapse on one core, nor the tail at 512. Its mesh forms in a fixed time whatever the CPUs do, a busy process never delays an acknowledgement, and each member has its
 own thin link, where eight real ones shared one. Those are the likely causes, and are not tested.
 
-## 1,000 members
+## A power loss of 1,000 members
+
+On separate machines the fourth release (32be1b4) had [no key after 343 s](time-at-full-size.md), and one after 33 s without its clock queries. 512 members survived.
+
+### The ceremony's simulator recovers
 
 A run needs a million checks and 64 GB of bodies, so all members deal one dealing and share its body. Three ways of sharing it failed for memory first: only stored values; a periodic pass, which left
 48 GB of copies; and frames in transit in both encoded and decoded form. A run still takes half an hour and 42 GB, so CI runs the scenario at 31 members.
 
-A power loss at a fixed 2 s showed nothing on the release's rules: the simulated members had stored all dealings by then, and caught up within 3 s. The collapse needs a long catch-up, so the
-power now fails when half of the dealings are read, and a member gets 60% of its core, as on the tunnelled machines.
+The power fails when half of the dealings are read; at a fixed 2 s the members had stored them all, and caught up within 3 s. Protocol version 2, seed 0, one run each, seconds from `ceremony_start`.
+The release's rules ran as `bench/releaserules/simulation.patch` of commit 2c0d2847.
 
-| Power loss of 1,000, seed 0, one run each | The release's rules (dae2dd2 with this model) | The new rules (b0a0f25) |
-|---|---|---|
-| Members still catching up after 12 s and 15 s | 1,000 and 609 | 471 and 3 |
-| Frames sent per member after 20 s | 32,708 | 9,465 |
-| Longest wait of a frame | 15.8 s | 1.7 s |
-| Key | 25.2 s at the median, and 26.5 s for the last | 21.4 s at the median, and 21.8 s for the last |
-
-**The simulation shows the clock queries exhausting the budgets, but not the collapse.** Frames waited one second longer in every second, until the catch-ups ended and the queries with them.
-A simulated catch-up takes about 10 s, and a [real one](time-after-the-deletions.md) several times as long, so real members may reach the rounds of queries that go to all peers.
-
-### On a third of a core
-
-The next attempt gave each member a third of a core, and also charged it for signing and checking clock readings, which the model had omitted. The nodes start again 5 to 7 s after
-`ceremony_start`. Protocol version 2, seed 0, one run each.
-
-| | The release's rules: `bench/releaserules/simulation.patch` | The new rules and repair (da8bfb68) |
-|---|---|---|
-| Members still catching up after 11 s and 24 s | 1,000 and 1,000 | 0 and 0 |
-| Frames sent per member after 24 s | 37,464 | 12,063 |
-| Unread bytes per member after 14, 19 and 24 s | 10, 16 and 19 MB | 1.2 MB, 0 and 0 |
-| Longest wait of a frame after 14, 19 and 24 s | 6.9, 11.8 and 16.4 s | 3.1 s, from before the power loss |
-| Connections closed per member | 2, from 23 s on | 0 |
-| Key | 49.6 s at the median, and 54.2 s for the last | 32.0 s at the median, and 32.3 s for the last |
+| Share of a core | The release's rules: median / last key | Longest wait of a frame | The new rules: median / last key | Longest wait |
+|---|---|---|---|---|
+| 60% | 25.2 / 26.5 | 15.8 | 21.4 / 21.8 (b0a0f25) | 1.7 |
+| A third; readings cost a signature | 49.6 / 54.2 | 41 | 32.0 / 32.3 (da8bfb68) | 3.1 |
 
 ```sh
-go test -tags e2e ./test/sim/ceremonysim -v -timeout 0 -run 'MeasureLoad/power_loss_slow' -sim.version 2 -sim.load-size 1000    # with the patch: power_loss, and no version
+go test -tags e2e ./test/sim/ceremonysim -v -timeout 0 -run 'MeasureLoad/power_loss_slow' -sim.version 2 -sim.load-size 1000
 ```
 
-The first attempt on the release's rules was stopped at 24 s, after 73 minutes and 68 GiB, and looked like the real collapse: nobody had caught up, each frame waited longer than the one before,
-and connections began to time out. With the unread frames kept encoded, the same run fits into 44 GiB and ends after 89 minutes. **It recovers.** Members caught up from about 27 s on, which ended their queries. The longest
-wait of a frame was 41 s, the median member sent 262 MB, four times the dealings' size, and closed 7 connections, and round 0 still decided.
+The slower run on the release's rules took 89 minutes and 44 GiB. At 24 s it looked like the collapse, and then recovered. Its mesh is complete 8 s after a restart, whatever the CPUs do, so it lacks the loop below.
 
-**So the simulation shows the exhausted budgets and their cost, but not the collapse.** A member queries more peers each time, for as long as it lacks a link. The simulated mesh is complete 8 s after a restart, whatever the
-CPUs do. The release's real mesh needed 29 to 67 s after a region's power loss, and never completed in the collapse. The patch's `-sim.restart-mesh 40s` models that. At 600 members it changed nothing: three quarters had caught up
-after 10 s, and I stopped it. At 1,000 it is not tried, because two more rounds of queries would take four times the frames, and so about six hours and more memory than one machine has.
-The evidence for the collapse and its fix remains the [runs on separate machines](time-after-the-deletions.md).
+### The loop
+
+1. A restarted member signs nothing until `f+1` members have synced with it or sent it a clock reading. While it lacks one link, it queries 8 peers, then 16, and so on up to all.
+2. Each queried peer forwards the query to every member that the requester lacks, and returns each signed reading. With `p` peers and `k` missing links, a query causes up to `3pk` frames. A member with at most `2f` links also repeats another's query to all its peers.
+3. Handshakes wait for the CPU behind those frames, so `k` stays large. Each new peer brings the next query forward to 2 s.
+4. A reading counts only for the last query, and for 16 s. Once the frames wait longer, all that work is useless, and syncs wait in the same queues.
+5. A query costs its requester the whole allowance at each peer, which then stops reading. TCP's window closes, the connection times out after 10 s, and a link is missing again.
+
+### A model of only that loop
+
+[`bench/collapse`](../bench/collapse) has dials, run queues, budgets, TCP's zero window, syncs, relays, queries and seven steps of messages, with the release's constants. A waiting frame takes 4 bytes.
+The new rules are the same model without queries. Their larger reserve and faster budget table changed no figure at 1,000, so that variant is removed.
+
+```sh
+cd bench
+go run ./collapse -queries=false    # 1 minute on one core
+go run ./collapse -members 512      # 15 s
+go run ./collapse                   # 17 minutes and under 11 GiB; 1 minute to -duration 20s, which shows the stall
+```
+
+**One parameter is fitted, and it decides the result.** I fixed all parameters from the code and the published runs before the first run, with the CPU costs of the ceremony's simulator. That model **recovered**: its median key came after 45 s.
+But without queries it needed 11 s and 7 CPU-seconds, half of what the real members did; the model has no beacon, gossip, startup or garbage collection. So I doubled all CPU time, checked that against the run without queries, and only then ran the other rows.
+
+Seconds from the restart, and the median member's counts. The real restart is known to about a second. The real limits of 120 and 343 s count from `ceremony_start`, 9 s earlier.
+
+| Run | | Real | Model, seed 0; further seeds |
+|---|---|---|---|
+| 1,000 without queries (**fitted**) | Median key | 23 | 22.3; 22.3 |
+| | CPU-seconds | About 15 | 14 |
+| | Members with a key after 56 s | 983 | 984; the last after 111 s |
+| | Throttled peers, and timeouts | 0 and 0 | 0 and 0 at the median key; 6 timeouts later |
+| 512 with queries | Median / last key | 13 / 39 | 14.4 / 33; 13.4 / 30; 13.9 / 93 |
+| 1,000 with queries | Certificate | **None after 120 s, and after 343 s** | **None after 343 s**; none after 140 s, when I stopped it |
+| | Members catching up after 110 s | 906 | 948; 934 |
+| | The same at the end | 202 | 481 |
+| | Timeouts after 110 s and 180 s | 85 and 226 | 182 and 351 |
+| | Links of 1,332 | Up to 1,323, then about 1,200 | Up to 1,221, then 1,150 to 1,200 |
+| | Frames sent and read, millions | 1.25 and 0.39 | 1.43 and 0.20 after 180 s |
+
+### Sensitivity
+
+1,000 members with queries, seed 0, one change each.
+
+| Change | Result | Median key without queries | At 512 with queries |
+|---|---|---|---|
+| CPU time not doubled | **Key after 41 s** (45 s before a change to the dialer's scan) | 11.1 | 5.5 |
+| 1.5 times instead of 2 | No certificate in 160 s | 16.6 | 8.3 |
+| None | No certificate in 343 s | 22.3 | 14.4 |
+| 3 times | Not run | 33.8 | No certificate in 120 s |
+| Disks hold a third, or 90%, of the dealings instead of two thirds | No certificate in 60 s; 1,000 or 369 are catching up | | |
+| Machines start within 6 s instead of 2 | No certificate in 60 s; 975 | | |
+| TCP's window is 1 MiB instead of 128 KiB | No certificate in 60 s; 989 | | |
+| Budgets are 1,000 times as large | No certificate in 120 s; 958 | | |
+| 750 members | No certificate in 120 s; 137 | | |
+
+**In the model, the exhausted budgets are a symptom.** The collapse starts before the median member throttles a peer, and larger budgets change little: the queries' CPU time suffices. We had blamed the budgets, and raising them would not have helped.
+No real run has tested that.
+
+### Limits
+
+- The agreements have one value and no timeouts, and every reading is accepted as a witness. So the model gives a key once a quorum has caught up and votes arrive. The real run had 798 such members at its end, and still failed view after view.
+- The model's collapse is deeper than the real one: members read half as many frames, and more connections time out.
+- It is a second implementation, not the release's code. It has no bandwidth limit, no thin links at 512, no disk, and none of the new repair. The new rules' real code runs in the ceremony's simulator above, and on [separate machines](time-after-the-deletions.md).
+- The test runs 128 members with budgets in proportion, and cores slow enough to show the stall. It checks the mechanism, and predicts nothing.
