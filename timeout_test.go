@@ -109,6 +109,8 @@ func TestOlderInstanceStandsByAndTakesOver(t *testing.T) {
 	t.Parallel()
 	network := nodetest.StartNetwork(t, 2)
 	older := network.Nodes[1]
+	// A record's version is the time at which its process became active, so a lookup that ends later would outrank the takeover.
+	waitUntilActive(t, older)
 	changes, err := older.Subscribe(t.Context(), api.EventStandby)
 	require.NoError(t, err)
 	network.Configs[1].DataDirectory = t.TempDir()
