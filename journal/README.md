@@ -39,6 +39,7 @@ and a later one may replace it. The [manual](../README.md#documentation) describ
 - [How dealings move](dissemination.md)
 - [Parts: a key from a third of the bytes](parts.md)
 - [A slow member's download, and the dissemination's constants](slow-member.md)
+- [Thin links, overload and memory: what stands in the way](thin-links.md)
 - [What competed with the parts on a thin link](thin-links.md)
 - [Repair in proportion to what a member lacks](repair-by-bitmaps.md)
 - [A sync that no flood can stop](paged-sync.md)

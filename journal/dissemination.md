@@ -68,7 +68,7 @@ The changes were measured one after another, so each gain is over the version be
 
 The timeouts, hedges and announcements [changed later](slow-member.md).
 
-The figures are in [the manual](../docs/design/dissemination.md#measurements). Before, the same whole simulated ceremonies took 87 s and 24 MB at 2 Mbit/s, 8.2 s at 512 with thin links, and
+The figures are in [the manual](../docs/performance/ceremony.md#links-and-slow-machines). Before, the same whole simulated ceremonies took 87 s and 24 MB at 2 Mbit/s, 8.2 s at 512 with thin links, and
 23.2 s with a third stopped ([model](simulated-resources.md)). Those gains include the new sync, readiness, parts and batched checks. With this mechanism but the old sync and readiness,
 2 Mbit/s still took 143 s, and the last thin member at 512 took 13.8 s.
 

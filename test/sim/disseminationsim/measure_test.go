@@ -10,7 +10,7 @@ import (
 
 var partsFlag = flag.Bool("sim.parts", true, "let members fetch parts first")
 var traceFlag = flag.Bool("sim.trace", false, "print the state of the slowest download every 200 ms")
-var measureFlag = flag.Bool("sim.measure", false, "run TestMeasure, which prints the rows of docs/design/dissemination.md")
+var measureFlag = flag.Bool("sim.measure", false, "run TestMeasure, which prints the rows of journal/thin-links.md")
 
 var (
 	thinLinks   = limitLinks(4, 1, 25, 25)
