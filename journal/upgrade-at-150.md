@@ -32,6 +32,9 @@ The comparison of an epoch's rounds ends at the first one that the node lacked b
 |---|---|---|---|---|---|
 | f850c076 | 8; 150 s, 70 s | 1,188 s | 93,821; 79,899 | 330,204 | No loss, evidence or violation. 100 nodes changed their release during their ceremony. |
 
+At CI's size the test passed 50 of 50 runs, with three at a time on each pair of cores. An earlier loop had over six on each pair, and I stopped it after 16 of 20 runs had failed.
+The cores were full, and ceremonies without a fault missed their deadline of 6 s; in the run that I read, during the burn. So CI must leave the test about half a core.
+
 ## Fresh data of each release
 
 The fixtures are single directories. So five nodes of each release also ran two epochs, and were killed in a third ceremony. Each then started alone on f850c076.
