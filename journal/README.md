@@ -65,6 +65,7 @@ and a later one may replace it. The [manual](../README.md#documentation) describ
 - [Where a real member's CPU time goes](member-cpu-time.md)
 - [The cost of a frame and of a connection](frame-cost.md)
 - [From a start or an announcement to a working member](restart-cost.md)
+- [What a restart costs, and each remedy](restart-work.md)
 
 ## Beacon
 
