@@ -133,3 +133,14 @@ The 5 s only end that wait on a stalled disk, with which a node must still sign.
 **10 s for the old mesh: no.** That too is the bound of a rule: hold until nothing of the epoch is unsigned. Without it, a committee that has lost its threshold would stay connected and redial until its epoch is pruned.
 I considered ending the hold at the fifth attempt to sign, which the existing backoff reaches after 7.5 s. But attempts do not advance while the node has yet to sign or its rate is used up, so the hold would lose its bound,
 and the count would be the same timer under another name.
+
+## Repeated figures of the mesh and gossip
+
+Two figures of [the network's page](../docs/performance/network.md) are much worse than the earlier ones.
+
+The mesh after a restart of 150 processes takes 5.6 to 11.5 s on four cores, where the page had 1.6 s on three to eight cores of another machine. Alternating, 32be1b4 took 4.2, 5.2, 4.0, 3.9 and 5.3 s, and this code **6.5, 9.0, 11.5, 6.4 and 6.2 s.**
+The last pair was profiled: the cores were saturated at first, and a node used 0.22 and 0.23 CPU-seconds. That explains the level, but not the whole difference, which I did not trace. Without the wait at the start one run took 5.6 s.
+On 32 cores `bench/mesh`, which has no ceremony, gives 0.6 s instead of the earlier 0.8 to 1.8.
+
+Gossip's first idle minute has 175 bytes per second instead of 121 to 146. With 400 nodes, side by side, this code has 185 and 195
+and 32be1b4 has 172 and 173. So the release is about as high at that size, and I did not trace the difference of a tenth. The simulator's steady state is still 91.
