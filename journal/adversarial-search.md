@@ -101,3 +101,34 @@ The guess was that late timers inflate the hop time, since 91 such ceremonies on
 - Computing each member's dealing was 56% of a trial. The simulator now passes a cached one.
 - Two checks raised false alarms after other changes: idle workers, when the corrected clock is past the deadline, and the abort rule, when
   only the worker pool had read the clock during a step of 300 ms.
+
+## Version 3 at its freeze
+
+`TestWorstPlansStayWithinLimits` failed for version 3 only because it had no limit, and allowed `(n-1)/3` burns where weights permit `k`. Its ten plans were written against versions 1 and 2.
+With the burn of 512 seats they cost version 3 at most 4.7 s, so they proved little. Four new searches ran at 19 members, with a burn of 8.5 s and two lost lotteries in each stage.
+
+| Dealers | Machines | Trials | Worst delay | Cause |
+|---|---|---|---|---|
+| All | Normal | 960 | **16.75 s** | One wasted burn, and four failed views of stage 2 |
+| Threshold | Normal | 960 | 14.75 s | Split views in both stages |
+| Threshold | Normal | 960 | 14.35 s | One wasted burn, and split views. It also found [threshold-1](bugs/threshold-1-unasked-substitutes-are-absent.md). |
+| Both | Also slow disks, a slow link and a wrong clock | 800 | **29.5 s** | The first row, with 200 ms commits on all honest members but one, which is outside G12's assumptions |
+
+No trial violated G12's bound or a safety check. Neither did 5,000 random seeds at 4 to 13 members, or 300 at 31. The crash sweep's worst excess was 0.45 s.
+
+| Plan, repeated at size | Delay for each seed, s | Wasted burns |
+|---|---|---|
+| The first row; 512 members with four workers | 14.5, 12.05 | 3, 2 |
+| An earlier form of it | 11.9 | 2 |
+| The first row; Solana's 216 members with threshold dealers | 11.1, 11.05, 2.7 | 1, 1, 0 |
+| The second; the same | 6.95, 6.95, 7.0 | 0 |
+| The third; the same | 6.5, 10.0, 5.25 | 1 |
+| The fourth; the same | 10.85 | 1 |
+
+So the runs at size meet the 15 s, but **the target does not hold in general**. Each wasted burn adds 2.1 s with four workers, the rules allow four, and a run with all four would take about 16.6 s.
+With threshold dealers the delay also hides a cost: light dealers replace the heavy ones that signed twice, so the floor rose from 161.5 s to as much as 272 s.
+
+I considered two remedies, and built neither.
+
+- **Cancel a burn when its dealer's second dealing appears.** It would help against this plan, whose two dealings meet within a second. But the dealer chooses when the second appears, and can wait until the burn is almost done.
+- **Let a value waste no burn.** Honest members may have burned different dealings of one dealer, so every value wastes one for somebody, and views would fail until the limit rises. It also changes a voting rule.

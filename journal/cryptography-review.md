@@ -1,7 +1,7 @@
 # Review of the new cryptography
 
 This review is model-made: by a model that wrote none of the code, and no audit. It covers what `dkg`, `beacon`, `internal/curve` and `internal/dkg`
-gained between commits 32be1b4 and b0a0f25, built with Go 1.27.3. A [second](#second-review-version-3-in-the-protocol) and a [third review](#third-review-before-the-freeze) cover the later changes.
+gained between commits 32be1b4 and b0a0f25, built with Go 1.27.3. A [second](#second-review-version-3-in-the-protocol), a [third](#third-review-before-the-freeze) and a [fourth review](#fourth-review-the-freeze) cover the later changes.
 
 **Result.** I found no wrong result, no forgery and no leak of a secret. The findings are two gaps in the tests, one unstated precondition, and three
 properties that a caller must know. No product code changed.
@@ -186,3 +186,52 @@ These changes were in no list when I read them; [stall](replaced-tests/stall.md)
 | Its goal that all conditions clear accepts that condition | Changed after a failure, and right: the pattern admits one address, of the form of the scenario's closed port. |
 
 The later lists [check](replaced-tests/check.md) and [limits](replaced-tests/limits.md) are right too. In the new scenario, the restored node may answer `sign` with 409 for the rest of the run; only its status must show the end of standby.
+
+## Fourth review: the freeze
+
+This review is model-made too, and no audit. The reviewer wrote none of the product. It covers the third reviewer's own fixes, the changes from c3c751ec to **c293a379**,
+and the formats of version 3 as a whole, with Go 1.27.3.
+
+**Result.** No byte and no voting rule had to change, and version 3 is frozen. Five findings are gaps in the vectors and in the specification, and are closed. The sixth is open.
+
+| | Finding | Action |
+|---|---|---|
+| 17 | No vector covered the derivation of the transcript hash, the values, reports, reveals, the lottery's bound, the order of proposers, the fetch keys, or a part on the wire. Version 3 has no earlier release to run beside, so an unnoticed change would have split a later mixed network | `TestVersion3CeremoniesMatchFrozenVectors`, `TestVersion3RulesMatchFrozenVectors` and `TestVersion3FramesMatchFrozenVectors` |
+| 18 | The only signed handovers were in a file that `-update` rewrites, and the verifier's vectors had that flag too | Handovers and messages are in `verifier/testdata`, and no flag rewrites a frozen file |
+| 19 | The certificate and cryptography pages did not suffice for a handover. Its bytes were on another page, and no page had its three rules of validity or the signature's encoding | Stated. `test/interop/attestation.js` follows the two pages, and verifies a handover of real processes |
+| 20 | The lottery's bound was specified with `n`, but version 3 uses `W`. Another implementation would have accepted proposals that this one charges to their sender | Stated, and recomputed in JavaScript |
+| 21 | No sample of the seat vectors fell on a stake's first integer, so an error of one passed them | A new vector, computed in Python |
+| 22 | With threshold dealers, malicious members can get healthy substitutes listed as `absent`. No key, share or credit depends on that list | **Open:** [threshold-1](bugs/threshold-1-unasked-substitutes-are-absent.md), found by the [search](adversarial-search.md#version-3-at-its-freeze) |
+
+### The three fixes
+
+| Commit | Argument |
+|---|---|
+| b651b888 | A refused handover costs its sender no exclusion, and is not remembered. Sweeps begin only with the plan and repeat for ever, so a true one that came early is fetched again. A handover to an epoch that has started here is never refused by this rule. |
+| d0f59a3e | All three clients decide in one order: exact replay, window, conflict. Go tests the window before the signature, so it calls a forged, expired handover expired, and the others call it invalid; all refuse it. It repeats the test under the write lock. A page of only expired handovers ends a follower's paging, but validators list such a one only beside the true one, or among epochs that they no longer plan. |
+| 0911fbd2 | Spare lanes repeat the last triple, so they add no zero. The lanes' elements are reduced before the comparison with 0. A product is 0 exactly if a denominator is, so both forms refuse the same inputs. |
+
+The Solidity client does not check a handover's period. It stores and serves no list, so finding 13 does not apply, and only `t` shares can sign a wrong one.
+
+The later changes touch no signed byte and no voting rule. ece735ce renames, and the new vectors, which were recorded before it, still pass. 99dd61cd joins two equal derivations of a session.
+3292ee6d and d5ecd4b3 change when remainders are fetched, and another reviewer read them. I did not review the changes to the beacon's requests, the health exchange or standby.
+
+### The formats
+
+| Subject | Argument |
+|---|---|
+| Versions | The ceremony ID has the version at a fixed offset after the chain ID's length, and every signature, proof, pad and ticket covers the ID. Only the proof of possession is shared, by design. |
+| Kinds | Each Ed25519 tag ends with a zero byte, so none is a prefix of another. The group key signs 32, 47, 90 or 123 bytes, and each length has one use. |
+| Encodings | Every list has its count before it, or follows from `n`, `t` and `W`. A whole and an abridged dealing have one size only if `W` = 1, and a packed and a plain header only if `t` < 3, where they are equal. |
+| Unbound fields | The two windows are in the network file and not in the ID; they decide only how long members wait. A handover's `previous_epoch` is unsigned, but selects the key. A message's `epoch` is bound through its ID. A dealing's body is bound by its subject. |
+| Limits | Positions and share indexes fit their 16 bits. The largest certificate has 267,169 bytes of a gossip frame's 294,912, the largest evidence 787,169 of 1 MiB, and the largest partial signature 262,080 of a mesh frame's 4 MiB. A draw of 4,096 seats can give over 2,000 members, which `chainstate` reports as `TooManyMembers`. |
+| `DrawSeats` | It uses `math/big` and SHA-256 only. Without a remainder there is no draw, so it never samples below 0. The only floating-point rank orders collectors, and decides no signed byte. |
+
+### The freeze
+
+`go run ./test/seededbugs -run ^format/` changes each of 39 tags and 27 encodings, limits and rules, alone. The first run detected 63. One of the others was finding 21, and one named the wrong test.
+The third was in my own vector: 256 is 1 modulo 5, so ties of 5 and 10 could not show the byte order of the rotation. Now all 66 are detected. The vectors also pass with AVX2 only, and on arm64 under QEMU.
+`test/upgrade/testdata/fifth-release` is a data directory of version 3 that later releases must open.
+
+Not pinned by a vector: the frames that control dissemination and sync, which may gain fields, and the timeouts. The next release's mixed network must cover those.
+The schedule's seed is still lowercased by Go's Unicode tables (known issue connectors-3); that belongs to the network file, and not to a version.
