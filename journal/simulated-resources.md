@@ -79,7 +79,7 @@ The new rules are the same model without queries. Their larger reserve and faste
 cd bench
 go run ./collapse -queries=false    # 1 minute on one core
 go run ./collapse -members 512      # 15 s
-go run ./collapse                   # 17 minutes and under 11 GiB; 1 minute to -duration 20s, which shows the stall
+go run ./collapse                   # 17 minutes and 9 GiB; -duration 30s shows the stall in about 2 minutes
 ```
 
 **One parameter is fitted, and it decides the result.** I fixed all parameters from the code and the published runs before the first run, with the CPU costs of the ceremony's simulator. That model **recovered**: its median key came after 45 s.
@@ -94,9 +94,9 @@ Seconds from the restart, and the median member's counts. The real restart is kn
 | | Members with a key after 56 s | 983 | 984; the last after 111 s |
 | | Throttled peers, and timeouts | 0 and 0 | 0 and 0 at the median key; 6 timeouts later |
 | 512 with queries | Median / last key | 13 / 39 | 14.4 / 33; 13.4 / 30; 13.9 / 93 |
-| 1,000 with queries | Certificate | **None after 120 s, and after 343 s** | **None after 343 s**; none after 140 s, when I stopped it |
+| 1,000 with queries | Certificate | **None after 120 s, and after 343 s** | **None after 343 s**, nor after 520 s; none after 140 s, when I stopped it |
 | | Members catching up after 110 s | 906 | 948; 934 |
-| | The same at the end | 202 | 481 |
+| | The same after about 340 s | 202 | 481 |
 | | Timeouts after 110 s and 180 s | 85 and 226 | 182 and 351 |
 | | Links of 1,332 | Up to 1,323, then about 1,200 | Up to 1,221, then 1,150 to 1,200 |
 | | Frames sent and read, millions | 1.25 and 0.39 | 1.43 and 0.20 after 180 s |
@@ -108,10 +108,10 @@ Seconds from the restart, and the median member's counts. The real restart is kn
 | Change | Result | Median key without queries | At 512 with queries |
 |---|---|---|---|
 | CPU time not doubled | **Key after 41 s** (45 s before a change to the dialer's scan) | 11.1 | 5.5 |
-| 1.5 times instead of 2 | No certificate in 160 s | 16.6 | 8.3 |
-| None | No certificate in 343 s | 22.3 | 14.4 |
+| 1.5 times instead of 2 | No certificate in 343 s; 79 are catching up | 16.6 | 8.3 |
+| None | No certificate in 520 s; 426 | 22.3 | 14.4 |
 | 3 times | Not run | 33.8 | No certificate in 120 s |
-| Disks hold a third, or 90%, of the dealings instead of two thirds | No certificate in 60 s; 1,000 or 369 are catching up | | |
+| Disks hold a third, or 90%, of the dealings instead of two thirds | No certificate in 60 s; 1,000 or 369 | | |
 | Machines start within 6 s instead of 2 | No certificate in 60 s; 975 | | |
 | TCP's window is 1 MiB instead of 128 KiB | No certificate in 60 s; 989 | | |
 | Budgets are 1,000 times as large | No certificate in 120 s; 958 | | |
@@ -122,7 +122,9 @@ No real run has tested that.
 
 ### Limits
 
-- The agreements have one value and no timeouts, and every reading is accepted as a witness. So the model gives a key once a quorum has caught up and votes arrive. The real run had 798 such members at its end, and still failed view after view.
-- The model's collapse is deeper than the real one: members read half as many frames, and more connections time out.
+- The agreements have one value and no timeouts, and every reading is accepted as a witness. The real run had 798 members caught up at its end, and failed view after view. The model cannot show that. Its main run has no key because fewer than a quorum catch up.
+- Where a quorum does catch up, two of the model's own choices prolong the stall, so those rows are weaker evidence. A prevote waits for all dealings, where a real member stops waiting: at 1.5 times, 878 had caught up after 160 s,
+  but 618 had voted. And the checks of dealings get one time slice per pass of the run queue, which takes seconds: that is what remains at 512 members and 3 times.
+- The model's collapse is deeper than the real one: members read half as many frames, and more connections time out. It recedes slowly, and I did not follow it to the ceremony's deadline.
 - It is a second implementation, not the release's code. It has no bandwidth limit, no thin links at 512, no disk, and none of the new repair. The new rules' real code runs in the ceremony's simulator above, and on [separate machines](time-after-the-deletions.md).
 - The test runs 128 members with budgets in proportion, and cores slow enough to show the stall. It checks the mechanism, and predicts nothing.

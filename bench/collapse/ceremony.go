@@ -6,7 +6,7 @@ import (
 )
 
 // ceremony is a restarted member. It signs nothing until f+1 members have synced with it or have sent a reading. Its
-// agreements have one value and no timeout, so a delay fails no view: the model can only overstate their progress.
+// agreements have one value and no timeout, so a delay fails no view, but a prevote waits for all dealings.
 type ceremony struct {
 	*node
 	// order is a secret permutation of the other members.
