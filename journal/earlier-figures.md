@@ -586,3 +586,10 @@ machine, 160 ms away, so a restarted member was not needed for the key.
 | `-poll`: the slowest reply of status, health or metrics | 0.73, 0.43, 1.08 | 0.83, 0.38, 0.66 |
 
 At 13ff459 the slowest reply of three runs took 0.43 s, with `-burn 10ms` 0.46 s, and in the first 40 s of the default burn 0.27 s.
+
+## Figures of protocol version 2 that left the manual
+
+- **Random faults,** at 4330c9e: a p50 of 1.65, 1.23 and 1.26 s, and a p99 of 4.54, 3.46 and 3.48 s. With `-nodes 7 -kinds none -commit 400ms`, the median ceremony took 8.3 to 8.6 commit times, and the worst
+  under load 11.4, against a target of 10. That was not measured again.
+- **Floods,** at 9310985, one run each. With the burn of 2.5 s, `mixed` took 287.0 s instead of 264.7, with 81 MiB. With 200 ms, the worst of 22 single patterns took 38.0 s instead of 22.5, with 14.9 CPU-seconds and 76 MiB.
+  Neither was measured again.

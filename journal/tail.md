@@ -78,6 +78,6 @@ ceremonies a commit was already running at the start, or a member that lagged ne
 
 ## Result
 
-At 4330c9e, [three runs of 336 ceremonies](../docs/performance/ceremony.md#random-faults-on-real-processes) gave a p99 of 4.54, 3.46 and 3.48 s. The host withheld a tenth of
+At 4330c9e, three runs of 336 ceremonies gave a p99 of 4.54, 3.46 and 3.48 s. The host withheld a tenth of
 the CPU time during the first. Seven of the 1,008 ceremonies went past round 0. Of the eight slowest in the other two runs, at least seven had paused dealers. Restarts on other addresses took
 at most 4.2, 2.8 and 3.4 s, against up to 6.2 s before.

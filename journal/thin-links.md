@@ -50,15 +50,30 @@ The review found that my first version let any part renew the pause after the de
 ### Result, and what remains
 
 In whole simulated ceremonies (`shared_links`), the last key came after 4.0 and 3.9 s before, 3.5 s with the pause alone, and 3.4 s with both changes. The median stays at 2.6 s. With a third stopped it stays at 3.9 s, and a restart of all takes 9.1 s instead of 9.8, with other changes.
-I could not run this on real processes: 512 members on five cores are limited by the CPU, not by a link. [Time to key](../docs/performance/time-to-key.md) has the runs on separate machines.
+Five cores could not test this on real processes, because 512 members would be limited by the CPU. The first two runs on separate machines, at 5830f1aa:
 
-- **The link carries 7 MB, not 5.8.** A member fetches 20 to 35 whole dealings before it can see that it lags, and votes and headers add 0.6 MB. That is 2.4 s. On real machines the median had fetched about 50, and a tenth over 160,
-  because the first windows overshoot to 1 to 3 MB. The simulator does not reproduce that, so I left it.
-- **Shares of the link are uneven.** The last simulated members get a third of their parts in the last 0.2 s, and then check them for 0.5 s. Real members needed about 0.1 s for that step.
+| Without a fault | Half / 90% / last, raw | Last, without steal time | Received by the last tenth, MiB |
+|---|---|---|---|
+| Before: a first epoch | 2.6 / 3.6 / 5.8 | 4.8 | 16.4 |
+| Two handovers | 2.4 / 4.0 / 6.7, 2.2 / 4.1 / 6.2 | 5.1, 5.0 | 16.4, 16.7 |
+| Now: two first epochs | 2.5 / 3.1 / 4.2, 2.3 / 2.9 / 3.5 | 4.0, 3.4 | 10.0, 8.8 |
+| Two handovers | 2.4 / 3.2 / 4.8, 2.5 / 3.2 / 4.3 | 4.4, 4.3 | 11.4, 9.7 |
+
+These were other machines, with far less steal time, so the figures without it are the fairer comparison. **A handover's last key is at 2.3 to 2.4 times the limit, so the aim of twice is missed.**
+[Time to key](../docs/performance/time-to-key.md) has all final runs. What stands in the way:
+
+- **On some thin machines the windows miss the full link.** I read the logs of three. On two, the members had their keys by 3.1 s. On the third they needed 4.0 to 4.5 s: two members saw queues of 0 and 24 ms, had
+  windows of 5 and 6 MB, and had fetched 250 and 282 whole dealings without turning to parts. One showed a latency of 1 ms, so I infer that peers on the same machine, whose frames bypass the link, supplied the low quantile of the delay samples.
+  The simulators have no such peers. A turn to parts on a large lag alone, without a queue, is not tried.
+- **The link carries 7 MB, not 5.8,** even in the simulator. A member fetches 20 to 35 whole dealings before it can see that it lags, and votes and headers add 0.6 MB. That is 2.4 s.
+- **Shares of the link are uneven.** The last simulated members get a third of their parts in the last 0.2 s, and then check them for 0.5 s. Real members needed 0.1 to 0.3 s for that step.
 - **After a restart,** a member that holds half of the dealings never turns to parts, because no source can have twice as many.
 - Against a third that trickles dealings and reports long delays, a thin member's remainders take over a minute, as before. Its key does not wait for them.
 
 ## 150 members that upload at 2 Mbit/s
+
+On 12 cores the last key came after 14.0, 14.9 and 14.4 s, and no connection timed out. The worst member sent 2.9, 2.9 and **3.1 MB**, until a second after its key, so one run of three misses the target of 3.
+No member of the release had a key after 60 s.
 
 The report's record has each member's bytes by kind. In a run on five cores, the median member sent 2.3 MB, and the worst 2.8:
 
@@ -84,6 +99,9 @@ the timeouts that [stalled a slow member](slow-member.md#causes) with a third st
 
 ## 150 members on one core
 
+The median member used 0.74, 0.70 and 0.74 CPU-seconds, against 0.48, 0.41 and 0.44 on four cores in the alternating runs: **1.5 to 1.7 times,** where the target is 1.25. On a second machine, beside other
+benchmarks, it was 1.02, 1.11 and 0.85 against 0.52, 0.71 and 0.56. The earlier 1.4 to 1.5 was on a less loaded host; I did not alternate with that commit.
+
 The excess is added work: 4,100 frames per member instead of 2,500, 1 MB of repeated dealings and values, a second view of the first agreement, and up to 40 more dials. Each comes from a timeout in real time,
 while one step of the committee takes 5 to 10 s. So I measured an upper bound for each remedy, with the same patch. One run each; equal runs differ by 0.04 s, and by more when the machine's load changes.
 
@@ -104,9 +122,11 @@ The last run's keys came after its epoch's start, and one node did not serve two
 No single remedy gains more than the noise. All together remove the added work, and reach 1.2 to 1.5 times the healthy 0.41 to 0.48 s. **None was adopted, so the target is missed.** They work by waiting tens of seconds after one late timer, and a
 process cannot tell a 150th of a core from a pause or from steal time. That would lengthen the runs with a third stopped, which matter more, and the late dials would break G8.
 
-I also ran all variants at once on a slower machine. Only one of 24 runs had any key before my limit of 125 s, so that says nothing about the remedies.
+I also ran all variants at once on a slower machine. Only one of 24 runs had any key before my limit of 115 s, so that says nothing about the remedies.
 
 ## A member's memory at 1,000
+
+Three runs peak at 161 to 162 MiB. At 512 they peak at 84 to 85, and at 90 on a processor without IFMA, whose buckets are presumably larger.
 
 A heap profile at the collection with the most live bytes, and the runtime's classes at the peak of 163 MiB:
 
