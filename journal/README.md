@@ -153,6 +153,7 @@ and a later one may replace it. The [manual](../README.md#documentation) describ
 - [Fault scenarios on real processes](fault-scenarios.md)
 - [Black-box check of the documented promises](promise-check.md)
 - [Promise check: handovers, messages, followers and backups](promise-check-attestations.md)
+- [Promise check: the final code](promise-check-final.md)
 - [The reproductions of earlier bugs, after the redesign](reproductions.md)
 - [A rolling upgrade at 150 members](upgrade-at-150.md)
 - [The 23 faults of 32be1b4, and their tests](faults-of-the-release.md)
