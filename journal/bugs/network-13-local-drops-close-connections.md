@@ -2,8 +2,8 @@
 
 **Open. Found by** a model that ran the [reproductions](../reproductions.md), in `slow_uplink`.
 
-**Symptom.** One of 150 members shapes its own upload to 512 kbit/s, with a tail-drop queue of 64 kB. It gets its share after 11 s, but 31, 35 and 34 of its
-149 connections time out in three runs, and are dialed again.
+**Symptom.** One of 150 members shapes its own upload to 512 kbit/s, with a tail-drop queue of 64 kB. It gets its share after 11 s, but 28 to 35 of its
+149 connections time out in four runs, and are dialed again. One run ended with the condition `address_unreachable`.
 
 **Cause.** The member pushes its dealing to all peers at once, which fills the queue for 24 s. When the host's own queue drops a segment, Linux counts it as unsent and
 probes every 0.5 s, without a backoff. After `tcp_retries2` probes, 15, it closes the socket with `ETIMEDOUT`, whatever `TCP_USER_TIMEOUT` says. Those sockets have unsent
