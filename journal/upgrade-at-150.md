@@ -31,6 +31,7 @@ The comparison of an epoch's rounds ends at the first one that the node lacked b
 | Commit | Cores; timeouts with and without faults | Time | Values compared; rounds among them | API calls | Result |
 |---|---|---|---|---|---|
 | f850c076 | 8; 150 s, 70 s | 1,188 s | 93,821; 79,899 | 330,204 | No loss, evidence or violation. 100 nodes changed their release during their ceremony. |
+| acfe75fd, the final product code | 16; 80 s, 35 s | 683 s | 60,694; 46,772 | 230,846 | The same |
 
 At CI's size the test passed 50 of 50 runs, with three at a time on each pair of cores. An earlier loop had over six on each pair, and I stopped it after 16 of 20 runs had failed.
 The cores were full, and ceremonies without a fault missed their deadline of 6 s; in the run that I read, during the burn. So CI must leave the test about half a core.
