@@ -56,7 +56,8 @@ The rows take 2.0 to 2.4, 2.7 to 2.8 and 3.5 to 3.9 times the limit. What stands
 
 **Rounds miss their target at this size, for the non-members.** During a ceremony members have a round after 101 to 118 ms, and 226 to 280 at p99. All validators together need 132 to 153 and 304 to 412, against 130 and 350.
 Non-members are 42 ms behind the members even when idle, where the [simulator](regional-collectors.md) gives 4 ms. Here 94 of them verify and store each round at the same instant on eight cores, which at 3 ms each takes 35 ms.
-That is the probable cause, but no run gave them a core each. With 704 validators, the previous runs had 98 to 112 and 248 to 374.
+The records show that spread: in the ceremonies without a fault, a round reached such a machine's first node after 109 to 117 ms, and 183 to 203 at p99. Its median node followed 40 to 42 ms later, and its last one 112 to 124;
+on a members' machine the median followed after 5 ms. The first of 94 is early by selection too, and no run gave the non-members a core each. With 704 validators, the previous runs had 98 to 112 and 248 to 374.
 
 ## 1,000 members on overloaded machines
 
