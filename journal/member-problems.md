@@ -39,7 +39,7 @@ paused or cut off raised the condition after 34 s.
 An audit by another model replaced that sampling. One silent member of 150 was asked every 250 s on average, and it can be the one that
 decides `quorum_at_risk`, which is promised within a minute. Now each pair exchanges reports every 25 s, which needs neither a queue nor a limit on
 full checks. By calculation, a member of 150 sends 6 to 7 frames per second instead of 1.2, as many as the [heartbeats](heartbeats.md) that cost
-0.08% of a core, and a mass outage shows after at most 35 s instead of about 16.
+0.08% of a core, and a mass outage shows after at most 35 s instead of about 16. On separate machines those frames were a quarter of a burning member's, which [three rules](round-cost.md#the-second-attempt-fewer-frames) corrected.
 
 Median of 41 reads on a member without peers:
 

@@ -76,7 +76,7 @@ other three, as do G5 and the CPU, memory and disk limits.
 
 ## Ten rounds a second
 
-[The figures](../docs/performance/rounds.md#half-an-hour-at-ten-rounds-a-second) are from the second of two runs, at commit 0fb2711a. It verified 1,000 keys, 750 shares and 720,000 rounds, counted per node.
+The second of two runs was at commit 0fb2711a. It verified 1,000 keys, 750 shares and 720,000 rounds, counted per node.
 Memory rose by 0.3 MiB in each of the last two windows of five minutes. All 25 epochs were still retained, so the run does not show where that ends.
 
 The first run had three cores, and a disk that other jobs saturated. It verified everything too, with 31 to 38 MiB, but its latency was not flat. In five ceremonies the members waited
@@ -104,3 +104,37 @@ which I had raised, existed for that. A run now reads them 24 epochs later.
 
 The repetition at c8596fb3, with 56 handovers and an adoption delay of 19 s, passed every check. Without the profiler, anonymous memory was 15.26, 15.46 and 15.51 MiB in the last three windows, and with it 16.85, 17.16 and 17.32.
 The garbage collector's goal was 8.1, 8.7 and 8.9 MiB there, but those few samples fell into different phases of the handovers. The heap profiles above precede the signed handovers.
+
+## What is bounded, and what was not
+
+That rise left the question open, so a soak at 6b1f5999 ran for 57 minutes and 92 handovers, on two cores. Four nodes sampled every 16 kB, and gave a heap profile every 20 s. Means of nodes that never restart:
+
+| Minutes | 7 to 15 | 15 to 22 | 22 to 29 | 29 to 37 | 37 to 44 | 44 to 51 | 51 to 56 |
+|---|---|---|---|---|---|---|---|
+| The live heap in the profiles, kB | | | 4,853 | 4,938 | 4,987 | 4,957 | |
+| The garbage collector's goal, MiB | 8.6 | 9.4 | 9.6 | 9.9 | 10.0 | 10.0 | 10.0 |
+| Spans in use, MiB | 8.9 | 9.7 | 10.1 | 10.4 | 10.6 | 10.7 | 10.8 |
+| Anonymous memory without the profiler, MiB | 14.6 | 15.5 | 16.1 | 16.3 | 16.3 | 16.6 | 16.8 |
+| The same with its default rate | 16.0 | 17.2 | 17.8 | 18.1 | 18.3 | 19.2 | 18.8 |
+| The mapped database, MiB | 0.36 | 0.50 | 0.62 | 0.68 | 0.79 | 0.87 | 0.89 |
+
+| What grows | By | Bound |
+|---|---|---|
+| The state of retained epochs: announcements, results, the beacon's keys | About 35 kB of live heap per epoch, and twice that resident | The retention, which is full in minute 18 |
+| Partly used spans, at a constant live heap | 0.3, 0.2, 0.15 and 0.01 MiB per window | It converges. |
+| The heap profiler's table | 50 kB per window | One record per distinct stack |
+| The mapped database | 9 to 13 kB per epoch | **None; fixed** |
+| The checksums of the database's pages | 0.1 kB per epoch with 4 members | 2% of the file, by design |
+
+To see smaller leaks, five nodes ran 100 handovers with a sample of every 256 bytes. The live heap was 3,363 kB around epoch 55, and 3,360 around epoch 92.
+
+The store reads with `pread`, but bbolt's commits read through its mapping, and the kernel maps 16 pages around each fault. My first fix unmapped the pages whenever the file grew. It passed its test and gained nothing in the table above:
+the commits of addresses move through the free pages of the whole file, and mapped them again within an epoch. Now every commit unmaps them, which costs 40 µs: 0.82 to 0.88 ms became 0.89 to 0.94 in `BenchmarkCommit`.
+In the [half hour after that](../docs/performance/rounds.md#half-an-hour-at-ten-rounds-a-second) the mapping had under 2 kB.
+
+**Resident memory is not flat within half an hour.** The retention fills for 18 of its minutes, and the spans settle for another 20. The last three windows of that run still rose by 0.8 MiB, of which 0.6 came with a spike of latency. The long run gained 0.5 MiB in its last two windows, which had its worst overloads; I have no run that shows a constant resident size. I kept the heap profiler on, because a leak in production
+is found only with it.
+
+**Two cores are too few for this test.** They were over 90% busy, so the idle-priority burn starved, and whatever else I ran there delayed the rounds, in the long run for up to six minutes. Each time the latency returned to 50 to 55 ms at the median, also in handover 91.
+The half hour had two spikes. The second coincides with my analysis of profiles on its cores, and the first is not traced. The long run failed one check: a member was killed while it still burned for epoch 36, and epoch 37
+started before it had finished. A [late share](../docs/integrate/handover.md#late-shares) of an earlier epoch is computed only on demand, and the run's check does not wait for that.

@@ -57,17 +57,28 @@ func (f fixture) restrictRegistry(index int, validators ...chain.Validator) {
 	f.network.Configs[index].Network = &file
 }
 
-// publishRecordsFrom runs each validator from firstIndex on until it has sent its record to the measured node.
+// publishRecordsFrom runs each validator from firstIndex on until the measured node has its record. A few stop before that
+// has arrived, and run again.
 func (f fixture) publishRecordsFrom(b *testing.B, firstIndex int) {
-	validators := f.network.File.Validators
-	for index := firstIndex; index < len(validators); index++ {
-		f.restrictRegistry(index, validators[0], validators[index])
-		publisher := f.network.StartNode(b, index)
-		nodetest.WaitUntil(b, "the publisher is connected", func() bool { return len(publisher.GetPeers()) > 0 })
-		// The reachability check is a round trip behind the record on the same connection.
-		require.NoError(b, errors.Join(dropResult(publisher.RunChecks(b.Context())), publisher.Stop()))
-		f.network.Nodes[index] = nil
+	for isComplete := false; !isComplete; {
+		isComplete = true
+		for index := firstIndex; index < f.size.validatorCount; index++ {
+			if _, err := f.node.GetAddress(f.network.File.Validators[index].ID); err != nil {
+				isComplete = false
+				f.runPublisher(b, index)
+			}
+		}
 	}
+}
+
+func (f fixture) runPublisher(b *testing.B, index int) {
+	validators := f.network.File.Validators
+	f.restrictRegistry(index, validators[0], validators[index])
+	publisher := f.network.StartNode(b, index)
+	nodetest.WaitUntil(b, "the publisher is connected", func() bool { return len(publisher.GetPeers()) > 0 })
+	// The reachability check is usually a round trip behind the record on the same connection.
+	require.NoError(b, errors.Join(dropResult(publisher.RunChecks(b.Context())), publisher.Stop()))
+	f.network.Nodes[index] = nil
 }
 
 func (f fixture) announcePastEpochs(b *testing.B) {
