@@ -148,3 +148,8 @@ On idle cores, alternating with the release, the p99 is now 64 to 71 ms. On four
 At 5830f1aa it is 75 to 79 on four cores. On two, whose 14 processes wait for each other, one run gave 69 / 133, and the release 109 / 175.
 With protocol version 2 it was 108 to 111 on the idle cores. Two of its seven proposers are no members, and a value needs two hops of 40 ms to reach them.
 The Cosmos module does not call it: with optimistic execution, a block has usually run when it becomes final.
+
+## The interfaces, measured again
+
+`bench/interfaces` no longer finished: 3 of its 1,899 short-lived validators stopped before their address had arrived. They now run again. Most calls are as fast as at 9310985 or faster. But the status went from 0.17 to 0.40 ms,
+and an announcement, which took 4.2 and 4.6 ms in two series of 100, now took 10, 19, 25, 34, 43 and 51 ms in six. Each series leaves its epochs pending, so the cost is linear in their number. Neither is traced. A chain has one or two pending.
