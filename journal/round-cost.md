@@ -109,9 +109,9 @@ That is two, three and four hops, because 512 members inject each round at once.
 
 The last row was to show whether crowded machines multiply the non-members' work. They begin to request at a sixteenth, with 22 frames. Nothing needed a change.
 
-On separate machines, with 100 non-members to a machine of eight cores, the mean member of the first run sent no request in a ceremony. But the non-members were 40 ms behind the members even when idle, where the simulator has 4. That is more than the
+On separate machines, with 94 non-members to a machine of eight cores, the mean member of the first run sent no request in a ceremony. But the non-members were 40 ms behind the members even when idle, where the simulator has 4. That is more than the
 [miss](../docs/performance/rounds.md#on-separate-machines) of the median in a ceremony, 12 to 23 ms, and the members alone meet both targets. They all verify and sync at the same moment:
-100 times the 3.7 ms above, on eight cores, is 46 ms. That is arithmetic, and I have no profile of such a machine.
+94 times the 3.7 ms above, on eight cores, is 43 ms. That is arithmetic, and I have no profile of such a machine.
 
 ## Rounds in a ceremony
 
