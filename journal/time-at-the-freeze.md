@@ -85,7 +85,8 @@ on a members' machine the median followed after 5 ms. The first of 94 is early b
 - Peak RSS was 212 to 267 MiB at the median of a handover, and up to 500. A first epoch took 148, and the previous runs 170. Members serve the unfinished epochs of late ones, which may explain it; that is not traced.
 
 I cannot tell these machines from a regression by this run alone. The median member's CPU time is 4.8 to 5.2 s against 4.5, a member alone [meets its CPU target](../docs/performance/time-to-key.md#cost-per-member), and the runs at 512 have the same executable.
-A repeat would have exceeded the budget. A wrong guess: I chose 15 s between a start and its adoption from the previous runs, which left a slow machine no time to recover.
+In three alternating pairs of `bench/member` at 1,000, 2c0d2847 took 2.35, 2.41 and 2.73 CPU-seconds and 161 MiB, and the final code 2.33, 2.56 and 2.43, and 161, 165 and 166 MiB.
+The run on separate machines was not repeated. A wrong guess: I chose 15 s between a start and its adoption from the previous runs, which left a slow machine no time to recover.
 
 ## With the burn
 
