@@ -130,11 +130,21 @@ To see smaller leaks, five nodes ran 100 handovers with a sample of every 256 by
 
 The store reads with `pread`, but bbolt's commits read through its mapping, and the kernel maps 16 pages around each fault. My first fix unmapped the pages whenever the file grew. It passed its test and gained nothing in the table above:
 the commits of addresses move through the free pages of the whole file, and mapped them again within an epoch. Now every commit unmaps them, which costs 40 µs: 0.82 to 0.88 ms became 0.89 to 0.94 in `BenchmarkCommit`.
-In the [half hour after that](../docs/performance/rounds.md#half-an-hour-at-ten-rounds-a-second) the mapping had under 2 kB.
+In the half hour after that, at a28e5742 on two cores, the mapping had under 2 kB. Its worst p99 in the first five minutes was 2,146 ms.
 
-**Resident memory is not flat within half an hour.** The retention fills for 18 of its minutes, and the spans settle for another 20. The last three windows of that run still rose by 0.8 MiB, of which 0.6 came with a spike of latency. The long run gained 0.5 MiB in its last two windows, which had its worst overloads; I have no run that shows a constant resident size. I kept the heap profiler on, because a leak in production
+| Minutes | 5 to 10 | 10 to 15 | 15 to 20 | 20 to 25 | 25 to 30 |
+|---|---|---|---|---|---|
+| Resident memory of nodes that never restart, MiB | 35.9 | 36.6 | 37.4 | 37.7 | 38.3 |
+| Their file descriptors | 65 | 66 | 66 | 66 | 67 |
+| Idle rounds, as the median of eight epochs | 58 / 181 | 55 / 138 | 55 / 91 | 55 / 161 | 55 / 114 |
+| The worst epoch's p99 | 427 | 426 | 456 | 6,503 | 3,084 |
+
+**Resident memory was not flat in that half hour.** The retention fills for 18 of its minutes, and the spans settle for another 20. The last three windows of that run still rose by 0.8 MiB, of which 0.6 came with a spike of latency. The long run gained 0.5 MiB in its last two windows, which had its worst overloads. I kept the heap profiler on, because a leak in production
 is found only with it.
 
 **Two cores are too few for this test.** They were over 90% busy, so the idle-priority burn starved, and whatever else I ran there delayed the rounds, in the long run for up to six minutes. Each time the latency returned to 50 to 55 ms at the median, also in handover 91.
 The half hour had two spikes. The second coincides with my analysis of profiles on its cores, and the first is not traced. The long run failed one check: a member was killed while it still burned for epoch 36, and epoch 37
 started before it had finished. A [late share](../docs/integrate/handover.md#late-shares) of an earlier epoch is computed only on demand, and the run's check does not wait for that.
+
+**On eight idle cores** the same command [has no spike](../docs/performance/rounds.md#half-an-hour-at-ten-rounds-a-second). Resident memory rises by 0.8 MiB per five minutes while the retention fills, then by 0.4 and 0.2,
+and is constant within 0.1 MiB over the last six minutes. That is too short to exclude a slow growth; the live heap of the longer run is the evidence against a leak.
